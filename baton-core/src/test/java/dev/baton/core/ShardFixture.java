@@ -7,6 +7,7 @@ import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.baton.core.admission.Allowance;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.LossTerms;
 import dev.baton.core.port.MinimumCommitLatency;
@@ -77,6 +78,7 @@ abstract class ShardFixture {
   int readCount;
   int historyReadFailureCount;
   boolean areAllVotersAlive;
+  Allowance allowance = Allowance.UNLIMITED;
   LossTerms lossTerms = LossTerms.NONE;
   long wallClockOffsetMillis = INITIAL_WALL_MILLIS;
   Duration historyRetention = HISTORY_RETENTION;
@@ -139,7 +141,8 @@ abstract class ShardFixture {
                   public void recordTaskOutcome(String type, TaskState state, long ageMillis) {
                     taskMetrics.add(state + " " + ageMillis);
                   }
-                }));
+                },
+                () -> allowance));
     observedStore = new ObservedStore(store);
     shard.loadState(observedStore);
     replaceWorker(1);

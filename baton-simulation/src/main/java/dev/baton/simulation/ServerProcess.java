@@ -4,6 +4,8 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
 
 import dev.baton.core.Shard;
+import dev.baton.core.admission.Allowance;
+import dev.baton.core.admission.Resource;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.MinimumCommitLatency;
 import dev.baton.core.port.ShardEnvironment;
@@ -67,9 +69,18 @@ final class ServerProcess {
                 thread,
                 thread,
                 new MinimumCommitLatency(),
-                new ShardMetrics() {}));
+                new ShardMetrics() {},
+                this::computeAllowance));
     shard.loadState(store);
     thread.repeat(TICK_INTERVAL_MILLIS, shard::tick);
+  }
+
+  /**
+   * Alternates between spare capacity and a delay at which backlogs get only their minimum rate.
+   */
+  private Allowance computeAllowance() {
+    boolean isBusy = (cluster.scheduler.getNowMillis() / 3_000 + region) % 2 == 0;
+    return Allowance.UNLIMITED.withCpuRatio(0.5).withPressure(Resource.COMMITS, isBusy ? 200 : 0);
   }
 
   long getAppliedIndex() {

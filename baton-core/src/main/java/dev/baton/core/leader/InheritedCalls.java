@@ -13,6 +13,14 @@ record InheritedCalls(long lastInheritedEntryMillis, long startedAtNanos) {
   /** Reconciles a provider's 600 calls in about a second, at 35 rounds a second. */
   private static final int QUOTA_GROWTH_PER_SECOND = 32;
 
+  /** By then the quota has covered a shard's open calls at several times the usual latency. */
+  private static final long TAKEOVER_NANOS = 2_000_000_000;
+
+  /** Resends of a takeover replace the calls that were in flight, so they are not a backlog yet. */
+  boolean isTakeoverOver(long nowNanos) {
+    return nowNanos - startedAtNanos >= TAKEOVER_NANOS;
+  }
+
   /**
    * Returns how many calls that a former leader has sent are reconciled in one round. It is low at
    * the start of a term, when the CPU is needed for calls that no provider has yet.

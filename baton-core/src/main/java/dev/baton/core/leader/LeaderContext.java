@@ -1,5 +1,6 @@
 package dev.baton.core.leader;
 
+import dev.baton.core.admission.Allowance;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
@@ -16,6 +17,10 @@ record LeaderContext(
     ProposalQueue proposals) {
   long getNanos() {
     return environment.monotonicClock().getNanos();
+  }
+
+  Allowance getAllowance() {
+    return environment.allowance().get();
   }
 
   EffectGateway getGateway() {

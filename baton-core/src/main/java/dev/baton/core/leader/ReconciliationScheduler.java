@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ImmutableList;
+import dev.baton.core.admission.BacklogPacer;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.CallDispatcher.ProposedPermit;
 import dev.baton.core.leader.WaitingCalls.Action;
@@ -12,15 +13,17 @@ import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderPolicy;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.Task;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.GrantPermit;
 import dev.baton.protocol.OpenStepRecord;
+import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ReportStatusQuery;
 import dev.baton.protocol.StepResult;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives every call without an open attempt to an outcome, with further attempts where they are
@@ -31,8 +34,11 @@ final class ReconciliationScheduler {
   private static final long TRANSFER_RECHECK_MILLIS = 20;
   private static final long CONFIGURATION_RECHECK_MILLIS = 10_000;
 
-  /** Paces each queue by time, because an overloaded thread ticks only a few times a second. */
+  /** Bounds a tick's work by time, because an overloaded thread ticks only a few times a second. */
   private static final long ACTION_INTERVAL_NANOS = MICROSECONDS.toNanos(125);
+
+  private static final int MIN_START_LIMITING_TASK_COUNT = 256;
+  private static final int MAX_BACKLOG_PERCENT = 85;
 
   private static final int MIN_QUEUE_QUOTA = 64;
   private static final int MAX_QUEUE_QUOTA = 2_048;
@@ -47,9 +53,7 @@ final class ReconciliationScheduler {
 
   private static final ImmutableList<Action> SENDS_FIRST = ImmutableList.copyOf(Action.values());
 
-  // The providers that have refused a call in this round.
-  private final Set<String> saturatedProviders = new HashSet<>();
-  private final WaitingCalls waitingCalls = new WaitingCalls();
+  private final WaitingCalls waitingCalls;
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
@@ -64,6 +68,7 @@ final class ReconciliationScheduler {
     this.context = context;
     this.owners = owners;
     this.dispatcher = dispatcher;
+    waitingCalls = new WaitingCalls(context.environment().monotonicClock());
     jitter = new SplittableRandom(context.settings().shard());
     backoff = new RetryBackoff(jitter);
     nextQueryRoundNanos = context.getNanos();
@@ -103,9 +108,54 @@ final class ReconciliationScheduler {
     waitingCalls.removeTicket(step);
   }
 
-  /** Returns whether calls wait for the provider's capacity, which a new call must not overtake. */
-  boolean hasUnsentCalls(String provider) {
-    return waitingCalls.findFirstTicket(provider, Action.SEND) != null;
+  /**
+   * Reserves capacity for a new call of {@code task}, unless it must wait behind other calls.
+   *
+   * @param stepOffset the position of the call in its update
+   */
+  EffectGateway.@Nullable Reservation tryReserveNewCall(
+      Task task, ProviderRequest request, int stepOffset) {
+    ProviderQueues queues = waitingCalls.getQueues(request.getProvider());
+    if (queues.findFirstTicket(Action.SEND) != null) {
+      long rank =
+          WaitingCalls.computeSendRank(
+              task, context.clock().getMillis() + context.state().getCalendarOffsetMillis());
+      if (stepOffset >= TicketQueue.MAX_RANKED_TICKET_COUNT
+          || !queues.getQueue(Action.SEND).isFirstRank(task, rank)) {
+        return null;
+      }
+    }
+    if (!queues.pacer.canReleaseWithPriority()) {
+      return null;
+    }
+    EffectGateway.Reservation reservation =
+        context
+            .getGateway()
+            .tryReserve(request.getProvider(), task.getId(), request.getSerializedSize());
+    if (reservation != null) {
+      queues.pacer.recordRelease();
+    }
+    return reservation;
+  }
+
+  /**
+   * Returns by how much new tasks of {@code taskType} would add to a provider's backlog: the
+   * percentage of the shard's tasks that are of this type and wait for one provider. A paused
+   * provider does not count, and the result never stops all starts.
+   */
+  int getBacklogPercent(String taskType) {
+    int percent = 0;
+    for (Map.Entry<String, ProviderQueues> entry : waitingCalls.getQueuesByProvider().entrySet()) {
+      int taskCount = entry.getValue().getQueue(Action.SEND).countTasks(taskType);
+      if (taskCount >= MIN_START_LIMITING_TASK_COUNT
+          && !context.state().isProviderPaused(entry.getKey())) {
+        // While the cluster's capacity limits the backlog, each start delays its end.
+        boolean isPaced = entry.getValue().pacer.isLimiting();
+        int liveTaskCount = context.state().getTasks().getLiveTaskCount();
+        percent = Math.max(percent, isPaced ? 100 : (int) (100L * taskCount / liveTaskCount));
+      }
+    }
+    return Math.min(percent, MAX_BACKLOG_PERCENT);
   }
 
   void startDueActions() {
@@ -114,9 +164,6 @@ final class ReconciliationScheduler {
         Math.clamp(
             (nowNanos - lastTickNanos) / ACTION_INTERVAL_NANOS, MIN_QUEUE_QUOTA, MAX_QUEUE_QUOTA);
     lastTickNanos = nowNanos;
-    if (waitingCalls.isEmpty()) {
-      return;
-    }
     for (Ticket ticket; (ticket = waitingCalls.findDueTicket(nowNanos)) != null; ) {
       enqueueAction(ticket);
     }
@@ -124,18 +171,24 @@ final class ReconciliationScheduler {
     boolean isQueryRoundDue = nowNanos - nextQueryRoundNanos >= 0;
     if (isQueryRoundDue) {
       nextQueryRoundNanos = nowNanos + jitter.nextLong(MAX_QUERY_ROUND_INTERVAL_NANOS);
-      waitingCalls.restoreSkippedTasks();
     }
     double inheritedQuota = isQueryRoundDue ? inheritedCalls.computeQuota(nowNanos) : 0;
-    for (String provider : waitingCalls.getProviders()) {
-      ProviderPolicy policy = context.getGateway().getPolicy(provider);
-      boolean wasSaturated = isQueryRoundDue && saturatedProviders.remove(provider);
+    boolean pacesResends = inheritedCalls.isTakeoverOver(nowNanos);
+    for (Map.Entry<String, ProviderQueues> entry : waitingCalls.getQueuesByProvider().entrySet()) {
+      ProviderQueues queues = entry.getValue();
+      queues.updatePacer(context.getAllowance(), pacesResends, nowNanos);
+      boolean wasSaturated = queues.isSaturated;
+      if (isQueryRoundDue) {
+        queues.isSaturated = false;
+        queues.restoreSkippedTasks();
+      }
+      ProviderPolicy policy = context.getGateway().getPolicy(entry.getKey());
       if (policy != null
-          && !context.state().isProviderPaused(provider)
-          && !saturatedProviders.contains(provider)) {
+          && !context.state().isProviderPaused(entry.getKey())
+          && !queues.isSaturated) {
         for (Action action : wasSaturated && jitter.nextBoolean() ? RESENDS_FIRST : SENDS_FIRST) {
           if (action != Action.QUERY || isQueryRoundDue) {
-            drainQueue(provider, policy, action, quota, inheritedQuota);
+            drainQueue(queues, policy, action, quota, inheritedQuota);
           }
         }
       }
@@ -160,10 +213,14 @@ final class ReconciliationScheduler {
   }
 
   private void drainQueue(
-      String provider, ProviderPolicy policy, Action action, int quota, double inheritedQuota) {
+      ProviderQueues queues,
+      ProviderPolicy policy,
+      Action action,
+      int quota,
+      double inheritedQuota) {
     int count = 0;
     while (count < quota) {
-      Ticket ticket = waitingCalls.findFirstTicket(provider, action);
+      Ticket ticket = queues.findFirstTicket(action);
       if (ticket == null
           || (action != Action.QUERY
               && count >= inheritedQuota
@@ -172,19 +229,17 @@ final class ReconciliationScheduler {
       }
       boolean hasLeftQueue =
           switch (action) {
-            case SEND, RESEND -> tryProposePermit(ticket, policy);
+            case SEND, RESEND -> tryProposePermit(ticket, policy, queues.pacer);
             case QUERY -> tryQueryStatus(ticket, policy);
             case QUERY_OR_RESEND ->
-                tryQueryStatus(ticket, policy) || tryProposePermit(ticket, policy);
+                tryQueryStatus(ticket, policy) || tryProposePermit(ticket, policy, queues.pacer);
           };
       if (hasLeftQueue) {
         count++;
       } else if (isTaskThrottled(ticket.step)) {
         waitingCalls.skipTask(ticket);
       } else {
-        if (action != Action.QUERY) {
-          saturatedProviders.add(provider);
-        }
+        queues.isSaturated |= action != Action.QUERY;
         return;
       }
     }
@@ -196,14 +251,17 @@ final class ReconciliationScheduler {
         .isTaskThrottled(step.getRecord().getProvider(), step.getTask().getId());
   }
 
-  /** Returns false, and leaves the ticket in its queue, if the gateway has no capacity. */
-  private boolean tryProposePermit(Ticket ticket, ProviderPolicy policy) {
+  /** Returns false, and leaves the ticket in its queue, if there is no capacity. */
+  private boolean tryProposePermit(Ticket ticket, ProviderPolicy policy, BacklogPacer pacer) {
     OpenStep step = ticket.step;
     OpenStepRecord record = step.getRecord();
     Assignment assignment = owners.findAssignment(step.getTask().getGroup());
     if (assignment == null || !selector.allowsAttempt(step, policy)) {
       delayTicket(ticket, TRANSFER_RECHECK_MILLIS);
       return true;
+    }
+    if (!pacer.canRelease()) {
+      return false;
     }
     EffectGateway.Reservation reservation =
         context
@@ -212,6 +270,7 @@ final class ReconciliationScheduler {
     if (reservation == null) {
       return false;
     }
+    pacer.recordRelease();
     waitingCalls.dequeueTicket(ticket);
     ProposedPermit permit =
         new ProposedPermit(

@@ -2,7 +2,10 @@ package dev.baton.core.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.baton.core.leader.WaitingCalls.Ticket;
+import dev.baton.core.state.Task;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,17 +16,23 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tickets that wait for one action at one provider. Tasks are served round-robin, so a ticket
- * waits for one ticket of each other task, and not for that task's whole backlog.
+ * The tickets that wait for one action at one provider. Tasks are served in order of rank and then
+ * round-robin, so a ticket does not wait for another task's whole backlog.
  */
 final class TicketQueue {
+  /** So many of a task's parallel first attempts keep its rank, so that the task can continue. */
+  static final int MAX_RANKED_TICKET_COUNT = 8;
+
   private static final class TaskTickets {
     final NavigableSet<Ticket> tickets = new TreeSet<>(WaitingCalls.TICKET_ORDER);
     final long taskInstance;
+    final String taskType;
     long rank = Long.MAX_VALUE;
+    int servedCount;
 
-    TaskTickets(long taskInstance) {
-      this.taskInstance = taskInstance;
+    TaskTickets(Task task) {
+      taskInstance = task.getInstance();
+      taskType = task.getHeader().getType();
     }
   }
 
@@ -35,7 +44,9 @@ final class TicketQueue {
               .thenComparingLong(task -> task.taskInstance));
   private final Set<TaskTickets> skippedTasks = new HashSet<>();
   private final WaitingCalls.Action action;
+  private final Multiset<String> taskCountsByType = HashMultiset.create();
   private long lastRank;
+  private int ticketCount;
 
   TicketQueue(WaitingCalls.Action action) {
     this.action = action;
@@ -47,9 +58,17 @@ final class TicketQueue {
   }
 
   void addTicket(Ticket ticket) {
-    TaskTickets task = tasksByInstance.computeIfAbsent(getTaskInstance(ticket), TaskTickets::new);
+    TaskTickets task =
+        tasksByInstance.computeIfAbsent(
+            getTaskInstance(ticket), unused -> new TaskTickets(ticket.step.getTask()));
+    if (task.tickets.isEmpty()) {
+      taskCountsByType.add(task.taskType);
+    }
     task.tickets.add(ticket);
-    if (ticket.sortKey < task.rank) {
+    ticketCount++;
+    lastRank = Math.max(lastRank, ticket.sortKey);
+    if (ticket.sortKey < task.rank
+        && (action != WaitingCalls.Action.SEND || task.servedCount == 0)) {
       setRank(task, ticket.sortKey);
     }
   }
@@ -58,17 +77,41 @@ final class TicketQueue {
     TaskTickets task = getTask(ticket);
     boolean wasFirst = task.tickets.first().equals(ticket);
     task.tickets.remove(ticket);
+    ticketCount--;
     if (task.tickets.isEmpty()) {
+      taskCountsByType.remove(task.taskType);
       tasksByInstance.remove(task.taskInstance);
       readyTasks.remove(task);
       skippedTasks.remove(task);
     } else if (wasFirst) {
+      task.servedCount++;
+      setRank(task, computeNextRank(task));
+    }
+  }
+
+  private long computeNextRank(TaskTickets task) {
+    long nextRank = task.tickets.first().sortKey;
+    return switch (action) {
+      case SEND -> task.servedCount < MAX_RANKED_TICKET_COUNT ? task.rank + 1 : createLastRank();
       // Resends after a takeover keep their priority. Status queries do not, because one task's
       // backlog could take their small budget for minutes.
-      long nextRank = task.tickets.first().sortKey;
-      setRank(
-          task, nextRank < 0 && action != WaitingCalls.Action.QUERY ? nextRank : createLastRank());
-    }
+      case RESEND, QUERY_OR_RESEND -> nextRank < 0 ? nextRank : createLastRank();
+      case QUERY -> createLastRank();
+    };
+  }
+
+  int getTicketCount() {
+    return ticketCount;
+  }
+
+  int countTasks(String taskType) {
+    return taskCountsByType.count(taskType);
+  }
+
+  /** Returns whether a new ticket of {@code task} with {@code rank} would be served first. */
+  boolean isFirstRank(Task task, long rank) {
+    return readyTasks.isEmpty()
+        || (rank < readyTasks.first().rank && !tasksByInstance.containsKey(task.getInstance()));
   }
 
   @Nullable Ticket findFirstTicket() {

@@ -4,25 +4,28 @@ import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.baton.core.admission.BacklogPacer;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.apply.StepTransitions;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.Task;
 import dev.baton.core.state.TimerQueue;
+import dev.baton.core.state.TimerQueue.Timer;
 import dev.baton.protocol.CancelRequested;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.FireTimer;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.SequencedCollection;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Proposes the commands that the passage of time causes. */
 final class TimerScheduler {
-  /**
-   * Paces timers that are due at the same moment, so that other commands are not queued behind
-   * them.
-   */
+  /** Bounds the timers behind which other commands are queued. */
   private static final int MAX_PROPOSED_TIMER_COUNT = 512;
 
   /**
@@ -33,7 +36,7 @@ final class TimerScheduler {
   /** Held timers stay due, so each scan visits all of them. */
   private static final long HELD_TIMER_SCAN_INTERVAL_MILLIS = 100;
 
-  private final Set<TimerQueue.Timer> proposedTimers = new HashSet<>();
+  private final Set<OpenStep> proposedSteps = new HashSet<>();
 
   /** The tasks whose timeout is proposed and not applied yet. */
   private final Set<Task> timedOutTasks = new HashSet<>();
@@ -41,6 +44,8 @@ final class TimerScheduler {
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
+  private final PunctualTimerBudget punctualBudget;
+  private final BacklogPacer pacer;
   private long nextExpiryNanos;
   private long nextScanMillis = Long.MIN_VALUE;
 
@@ -51,6 +56,9 @@ final class TimerScheduler {
     this.dispatcher = dispatcher;
     this.context = context;
     this.owners = owners;
+    punctualBudget =
+        new PunctualTimerBudget(context.state().getTimers(), context.clock().getMillis());
+    pacer = new BacklogPacer(context.getNanos());
     nextExpiryNanos = context.getNanos() + EXPIRY_INTERVAL_NANOS;
   }
 
@@ -63,19 +71,124 @@ final class TimerScheduler {
     }
   }
 
+  /** The usual rate of timers fires at once, and a backlog of earlier ones is paced. */
   private void proposeDueTimers(long nowMillis) {
-    for (TimerQueue.Timer timer : context.state().getTimers().sortTimersUntil(nowMillis)) {
-      if (timer.getDueAtMillis() > nowMillis
-          || proposedTimers.size() + timedOutTasks.size() >= MAX_PROPOSED_TIMER_COUNT) {
+    punctualBudget.refillTokens(nowMillis);
+    pacer.updateLimit(context.getAllowance(), /* hasBacklog= */ true, context.getNanos());
+    SequencedCollection<Timer> dueTimers = context.state().getTimers().listDueTimers(nowMillis);
+    if (dueTimers.isEmpty()) {
+      return;
+    }
+    List<Timer> punctualTimers = selectPunctualTimers(dueTimers, nowMillis);
+    boolean hasBacklog = !proposeBacklog(dueTimers, punctualTimers, nowMillis);
+    for (Timer timer : punctualTimers) {
+      if (!(hasBacklog && hasEarlierTimer(timer))) {
+        proposeTimer(timer, nowMillis);
+      }
+    }
+  }
+
+  /** Selects the latest timers, so that none waits behind a burst. Returns them earliest first. */
+  private List<Timer> selectPunctualTimers(SequencedCollection<Timer> dueTimers, long nowMillis) {
+    List<Timer> selected = new ArrayList<>();
+    for (Timer timer : dueTimers.reversed()) {
+      if (!isPunctual(timer, nowMillis) || selected.size() >= getFreeProposalCount()) {
         break;
       }
-      if (isHeld(timer)) {
-        nextScanMillis = nowMillis + HELD_TIMER_SCAN_INTERVAL_MILLIS;
-      } else if (timer.getStepIndex() == TimerQueue.TASK_TIMEOUT_INDEX) {
-        proposeTaskTimeout(timer.getTask());
-      } else if (proposedTimers.add(timer)) {
-        proposeStepTimer(timer, nowMillis);
+      if (canPropose(timer, nowMillis)) {
+        if (wakesTask(timer, nowMillis) && !punctualBudget.tryAcquireToken()) {
+          break;
+        }
+        selected.add(timer);
       }
+    }
+    return selected.reversed();
+  }
+
+  /** Proposes the timers before {@code punctualTimers}, and returns false if some must wait. */
+  private boolean proposeBacklog(
+      SequencedCollection<Timer> dueTimers, List<Timer> punctualTimers, long nowMillis) {
+    for (Timer timer : dueTimers) {
+      if (!punctualTimers.isEmpty() && timer.equals(punctualTimers.getFirst())) {
+        break;
+      }
+      if (!canPropose(timer, nowMillis)) {
+        continue;
+      }
+      boolean isPaced = wakesTask(timer, nowMillis);
+      if (punctualTimers.size() >= getFreeProposalCount() || (isPaced && !pacer.canRelease())) {
+        return false;
+      }
+      if (isPaced) {
+        pacer.recordRelease();
+      }
+      proposeTimer(timer, nowMillis);
+    }
+    return true;
+  }
+
+  private int getFreeProposalCount() {
+    return MAX_PROPOSED_TIMER_COUNT - proposedSteps.size() - timedOutTasks.size();
+  }
+
+  private static boolean isPunctual(Timer timer, long nowMillis) {
+    return nowMillis - timer.getDueAtMillis() <= PunctualTimerBudget.MAX_LATENESS_MILLIS;
+  }
+
+  /** The other timers only list a waiting call or defer a compensation. */
+  private static boolean wakesTask(Timer timer, long nowMillis) {
+    OpenStep step = findStep(timer);
+    return step == null
+        || (step.getRecord().hasDueAtMillis() && step.getRecord().getDueAtMillis() <= nowMillis);
+  }
+
+  /** Returns null for the timeout of the task. */
+  private static @Nullable OpenStep findStep(Timer timer) {
+    return timer.getStepIndex() == TimerQueue.TASK_TIMEOUT_INDEX
+        ? null
+        : requireNonNull(timer.getTask().findOpenStep(timer.getStepIndex()));
+  }
+
+  private boolean canPropose(Timer timer, long nowMillis) {
+    OpenStep step = findStep(timer);
+    if (context.state().areTimeoutsHeld(timer.getTask())
+        && (step == null || step.getRecord().getKind() != STEP_KIND_SLEEP)) {
+      nextScanMillis = nowMillis + HELD_TIMER_SCAN_INTERVAL_MILLIS;
+      return false;
+    }
+    return step == null ? canProposeTimeout(timer.getTask()) : !proposedSteps.contains(step);
+  }
+
+  /** One task's timers fire in order, because its code can see which was first. */
+  private boolean hasEarlierTimer(Timer timer) {
+    Task task = timer.getTask();
+    if (findStep(timer) != null
+        && task.getPendingTimeoutMillis() <= timer.getDueAtMillis()
+        && !timedOutTasks.contains(task)) {
+      return true;
+    }
+    for (OpenStep step : task.getOpenSteps()) {
+      long dueAtMillis = step.getTimerMillis();
+      boolean isEarlier =
+          dueAtMillis == timer.getDueAtMillis()
+              ? step.getIndex() < timer.getStepIndex()
+              : dueAtMillis < timer.getDueAtMillis();
+      if (isEarlier && !proposedSteps.contains(step)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void proposeTimer(Timer timer, long nowMillis) {
+    if (isPunctual(timer, nowMillis) && wakesTask(timer, nowMillis)) {
+      punctualBudget.recordTimer();
+    }
+    OpenStep step = findStep(timer);
+    if (step == null) {
+      proposeTaskTimeout(timer.getTask());
+    } else {
+      proposeStepTimer(step, nowMillis);
     }
   }
 
@@ -92,8 +205,14 @@ final class TimerScheduler {
   }
 
   /** Like a cancellation, it waits until a former leader can send none of the task's calls. */
+  private boolean canProposeTimeout(Task task) {
+    return context.lease().haveEarlierLeasesExpired(context.getNanos())
+        && !timedOutTasks.contains(task);
+  }
+
   private void proposeTaskTimeout(Task task) {
-    if (context.lease().haveEarlierLeasesExpired(context.getNanos()) && timedOutTasks.add(task)) {
+    if (canProposeTimeout(task)) {
+      timedOutTasks.add(task);
       var cancel =
           CancelTask.newBuilder()
               .setTaskId(task.getId())
@@ -105,17 +224,9 @@ final class TimerScheduler {
     }
   }
 
-  private boolean isHeld(TimerQueue.Timer timer) {
-    if (!context.state().areTimeoutsHeld(timer.getTask())) {
-      return false;
-    }
-    OpenStep step = timer.getTask().findOpenStep(timer.getStepIndex());
-    return step == null || step.getRecord().getKind() != STEP_KIND_SLEEP;
-  }
-
-  private void proposeStepTimer(TimerQueue.Timer timer, long nowMillis) {
-    OpenStep step = requireNonNull(timer.getTask().findOpenStep(timer.getStepIndex()));
-    context.proposals().addCommand(prepareCommand(step), result -> proposedTimers.remove(timer));
+  private void proposeStepTimer(OpenStep step, long nowMillis) {
+    proposedSteps.add(step);
+    context.proposals().addCommand(prepareCommand(step), result -> proposedSteps.remove(step));
     if (step.getRecord().hasDueAtMillis() && step.getRecord().getDueAtMillis() <= nowMillis) {
       dispatcher.endUnsentAttempt(step);
     }

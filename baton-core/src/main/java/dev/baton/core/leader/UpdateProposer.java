@@ -83,12 +83,13 @@ final class UpdateProposer {
             .setUpdate(InputBodies.removeBodies(correctFinalState(task, update)));
     List<ProposedPermit> permits = new ArrayList<>(update.getStepsCount());
     for (int offset = 0; offset < update.getStepsCount(); offset++) {
-      int stepIndex = update.getFirstStepIndex() + offset;
-      ProposedPermit permit = tryReservePermit(task, stepIndex, update.getSteps(offset));
+      ProposedPermit permit = tryReservePermit(task, update, offset);
       if (permit != null) {
         permits.add(permit);
         command.addPermits(
-            InitialPermit.newBuilder().setStepIndex(stepIndex).setPolicy(permit.policy()));
+            InitialPermit.newBuilder()
+                .setStepIndex(permit.stepId().getStepIndex())
+                .setPolicy(permit.policy()));
       }
     }
     Map<Integer, Integer> speculativeSignals = signals.showQueuedSignals(task, update);
@@ -130,12 +131,12 @@ final class UpdateProposer {
         .build();
   }
 
-  private @Nullable ProposedPermit tryReservePermit(Task task, int stepIndex, StepDefinition step) {
+  private @Nullable ProposedPermit tryReservePermit(Task task, TaskUpdate update, int offset) {
+    StepDefinition step = update.getSteps(offset);
     String provider = step.getRequest().getProvider();
     if (!OpenStep.isCallKind(step.getKind())
         || step.getLocal()
-        || context.state().isProviderPaused(provider)
-        || reconciliation.hasUnsentCalls(provider)) {
+        || context.state().isProviderPaused(provider)) {
       return null;
     }
     ProviderPolicy policy = context.getGateway().getPolicy(provider);
@@ -143,15 +144,13 @@ final class UpdateProposer {
       return null;
     }
     EffectGateway.Reservation reservation =
-        context
-            .getGateway()
-            .tryReserve(provider, task.getId(), step.getRequest().getSerializedSize());
+        reconciliation.tryReserveNewCall(task, step.getRequest(), offset);
     if (reservation == null) {
       return null;
     }
     Assignment assignment = requireNonNull(owners.findAssignment(task.getGroup()));
     return new ProposedPermit(
-        task.buildStepId(stepIndex),
+        task.buildStepId(update.getFirstStepIndex() + offset),
         1,
         CallDispatcher.buildSendPolicy(policy, step.getRequest().getMethod()),
         assignment,

@@ -2,14 +2,15 @@ package dev.baton.core.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.port.MonotonicClock;
 import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.OpenStepRecord;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ final class WaitingCalls {
     }
   }
 
+  /** Bounds the time for which old tasks can overtake a waiting call. */
+  private static final long MAX_RANKED_AGE_MILLIS = 600_000;
+
   static final Comparator<Ticket> TICKET_ORDER =
       Comparator.<Ticket>comparingLong(ticket -> ticket.sortKey)
           .thenComparingLong(ticket -> ticket.step.getTask().getInstance())
@@ -49,7 +53,12 @@ final class WaitingCalls {
 
   private final Map<OpenStep, Ticket> tickets = new HashMap<>();
   private final NavigableSet<Ticket> delayedTickets = new TreeSet<>(TICKET_ORDER);
-  private final Map<String, Map<Action, TicketQueue>> queuesByProvider = new LinkedHashMap<>();
+  private final Map<String, ProviderQueues> queuesByProvider = new LinkedHashMap<>();
+  private final MonotonicClock clock;
+
+  WaitingCalls(MonotonicClock clock) {
+    this.clock = clock;
+  }
 
   /** Replaces the step's ticket with one that has no position yet. */
   Ticket createTicket(OpenStep step) {
@@ -66,10 +75,6 @@ final class WaitingCalls {
     }
   }
 
-  boolean isEmpty() {
-    return tickets.isEmpty();
-  }
-
   boolean isCurrent(Ticket ticket) {
     return ticket.equals(tickets.get(ticket.step));
   }
@@ -82,7 +87,23 @@ final class WaitingCalls {
   }
 
   void enqueueTicket(Ticket ticket, Action action) {
-    insertTicket(ticket, action, getQueue(ticket, action).createLastRank());
+    OpenStepRecord record = ticket.step.getRecord();
+    insertTicket(
+        ticket,
+        action,
+        action == Action.SEND
+            ? computeSendRank(
+                ticket.step.getTask(),
+                record.getScheduledAtMillis() + record.getCalendarOffsetMillis())
+            : getQueue(ticket, action).createLastRank());
+  }
+
+  /**
+   * The oldest tasks go first, so that a backlog is a set of waiting tasks beside tasks that run at
+   * their usual speed and finish.
+   */
+  static long computeSendRank(Task task, long scheduledAtCalendarMillis) {
+    return Math.max(task.getStartedAtMillis(), scheduledAtCalendarMillis - MAX_RANKED_AGE_MILLIS);
   }
 
   /**
@@ -100,11 +121,16 @@ final class WaitingCalls {
   }
 
   private TicketQueue getQueue(Ticket ticket, Action action) {
-    String provider = ticket.step.getRecord().getProvider();
-    if (!queuesByProvider.containsKey(provider)) {
-      queuesByProvider.put(provider, new EnumMap<>(Action.class));
+    return getQueues(ticket.step.getRecord().getProvider()).getQueue(action);
+  }
+
+  ProviderQueues getQueues(String provider) {
+    ProviderQueues queues = queuesByProvider.get(provider);
+    if (queues == null) {
+      queues = new ProviderQueues(clock.getNanos());
+      queuesByProvider.put(provider, queues);
     }
-    return queuesByProvider.get(provider).computeIfAbsent(action, TicketQueue::new);
+    return queues;
   }
 
   void dequeueTicket(Ticket ticket) {
@@ -117,15 +143,9 @@ final class WaitingCalls {
     ticket.delayed = false;
   }
 
-  /** Lets other tasks overtake the task of a queued ticket until {@link #restoreSkippedTasks}. */
+  /** Lets other tasks overtake the task of a queued ticket until the next round. */
   void skipTask(Ticket ticket) {
     requireNonNull(ticket.queue).skipTask(ticket);
-  }
-
-  void restoreSkippedTasks() {
-    queuesByProvider
-        .values()
-        .forEach(queues -> queues.values().forEach(TicketQueue::restoreSkippedTasks));
   }
 
   @Nullable Ticket findDueTicket(long nowNanos) {
@@ -134,12 +154,7 @@ final class WaitingCalls {
         : delayedTickets.first();
   }
 
-  Set<String> getProviders() {
-    return queuesByProvider.keySet();
-  }
-
-  @Nullable Ticket findFirstTicket(String provider, Action action) {
-    TicketQueue queue = queuesByProvider.getOrDefault(provider, Map.of()).get(action);
-    return queue == null ? null : queue.findFirstTicket();
+  Map<String, ProviderQueues> getQueuesByProvider() {
+    return queuesByProvider;
   }
 }

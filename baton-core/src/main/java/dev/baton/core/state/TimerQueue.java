@@ -2,12 +2,12 @@ package dev.baton.core.state;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.SequencedCollection;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -54,11 +54,11 @@ public final class TimerQueue {
   private final NavigableSet<Timer> sortedTimers =
       new TreeSet<>(
           Comparator.comparingLong(Timer::getDueAtMillis)
-              .thenComparingLong(timer -> timer.task.getInstance())
-              .thenComparingInt(Timer::getStepIndex));
+              .thenComparingInt(Timer::getStepIndex)
+              .thenComparingLong(timer -> timer.task.getInstance()));
 
-  /** Returns, earliest first, the timers that are due at {@code nowMillis}, and some later ones. */
-  public Collection<Timer> sortTimersUntil(long nowMillis) {
+  /** Returns a view of the timers that are due at {@code nowMillis}, earliest first. */
+  public SequencedCollection<Timer> listDueTimers(long nowMillis) {
     while (!bucketNumbers.isEmpty() && bucketNumbers.first() <= nowMillis / BUCKET_MILLIS) {
       for (Timer timer :
           requireNonNull(bucketsByNumber.remove(bucketNumbers.removeFirst())).getElements()) {
@@ -66,7 +66,11 @@ public final class TimerQueue {
         sortedTimers.add(timer);
       }
     }
-    return Collections.unmodifiableSet(sortedTimers);
+    if (sortedTimers.isEmpty()) {
+      return Collections.emptyNavigableSet();
+    }
+    var bound = new Timer(nowMillis, sortedTimers.first().task, Integer.MAX_VALUE);
+    return Collections.unmodifiableNavigableSet(sortedTimers.headSet(bound, false));
   }
 
   Timer addTimer(long dueAtMillis, Task task, int stepIndex) {

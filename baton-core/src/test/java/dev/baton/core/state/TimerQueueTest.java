@@ -26,7 +26,7 @@ final class TimerQueueTest {
       }
 
       Predicate<TimerQueue.Timer> isDue = timer -> timer.getDueAtMillis() <= nowMillis;
-      assertThat(queue.sortTimersUntil(nowMillis).stream().takeWhile(isDue).toList())
+      assertThat(List.copyOf(queue.listDueTimers(nowMillis)))
           .isEqualTo(
               timers.stream()
                   .filter(isDue)

@@ -1,0 +1,99 @@
+package dev.baton.core.admission;
+
+import static dev.baton.core.admission.WorkClass.BACKLOG;
+
+import java.time.Duration;
+
+/**
+ * Releases one backlog, such as a shard's waiting calls to a provider, at the rate that the {@link
+ * Allowance} leaves. It is a token bucket. Its rate starts at the stream's usual one, which the
+ * cluster has carried before, and then follows the last second's rate times the growth factor. A
+ * backlog that something else limits therefore saves up no rate. Not thread-safe. See
+ * journal/backlog-pacing.md.
+ */
+public final class BacklogPacer {
+  /** Most of a release's work follows a second or more later, so faster growth would overshoot. */
+  private static final double MAX_GROWTH_FACTOR = 2;
+
+  /** The part of the usual rate that a pressure just above the target leaves. */
+  private static final double RESERVED_USUAL_FRACTION = 0.5;
+
+  /** Ensures progress under any pressure. */
+  private static final double MIN_RATE_PER_SECOND = 10;
+
+  /** Times the growth factor, the first rate of a stream without a usual one. */
+  private static final double INITIAL_RATE_PER_SECOND = 5;
+
+  private static final double BURST_SECONDS = 0.2;
+
+  private final DecayingRate recentRate = new DecayingRate(Duration.ofSeconds(1));
+
+  /** Runs on {@link #unpacedNanos}, so that an outage does not lower it. */
+  private final DecayingRate usualRate = new DecayingRate(Duration.ofSeconds(10));
+
+  private long unpacedNanos;
+  private long updatedAtNanos;
+  private boolean isPacing;
+  private boolean isUnlimited;
+  private double tokenCount;
+  private double burstCount;
+
+  public BacklogPacer(long nowNanos) {
+    updatedAtNanos = nowNanos;
+  }
+
+  /** Must be called at each tick. Without {@code hasBacklog}, all work is released. */
+  public void updateLimit(Allowance allowance, boolean hasBacklog, long nowNanos) {
+    long elapsedNanos = nowNanos - updatedAtNanos;
+    updatedAtNanos = nowNanos;
+    unpacedNanos += isPacing ? 0 : elapsedNanos;
+    isPacing = hasBacklog;
+    isUnlimited = allowance.equals(Allowance.UNLIMITED);
+    double ratePerSecond = computeRatePerSecond(allowance);
+    burstCount = ratePerSecond * BURST_SECONDS;
+    tokenCount = Math.min(burstCount, tokenCount + ratePerSecond * elapsedNanos / 1e9);
+  }
+
+  /** Returns whether the backlog uses the whole rate, so that nothing else limits it. */
+  public boolean isLimiting() {
+    return isPacing() && tokenCount < burstCount / 2;
+  }
+
+  private boolean isPacing() {
+    return isPacing && !isUnlimited;
+  }
+
+  public boolean canRelease() {
+    return !isPacing() || tokenCount >= 1;
+  }
+
+  /** For work that outranks the whole backlog. It borrows the tokens that the backlog gets next. */
+  public boolean canReleaseWithPriority() {
+    return !isPacing() || tokenCount >= 1 - burstCount;
+  }
+
+  /** Must be called for all work of the stream, also without a backlog. */
+  public void recordRelease() {
+    recentRate.recordEvent(updatedAtNanos);
+    if (isPacing()) {
+      tokenCount--;
+    } else {
+      usualRate.recordEvent(unpacedNanos);
+    }
+  }
+
+  public double getUsualRatePerSecond() {
+    return usualRate.getRatePerSecond(unpacedNanos);
+  }
+
+  private double computeRatePerSecond(Allowance allowance) {
+    double growthFactor = allowance.getGrowthFactor(BACKLOG);
+    double usualFraction =
+        Math.clamp(growthFactor, RESERVED_USUAL_FRACTION * allowance.getShare(BACKLOG), 1);
+    double baseRate =
+        Math.max(usualFraction * getUsualRatePerSecond(), growthFactor * INITIAL_RATE_PER_SECOND);
+    double surgeRate =
+        Math.min(growthFactor, MAX_GROWTH_FACTOR) * recentRate.getRatePerSecond(updatedAtNanos);
+    return Math.max(MIN_RATE_PER_SECOND, Math.max(baseRate, surgeRate));
+  }
+}
