@@ -328,6 +328,16 @@ public final class Journal implements AutoCloseable {
     eraser.runPass();
   }
 
+  /** See {@link SharedLog#getWriteDelay}. */
+  public Duration getWriteDelay() {
+    return sharedLog.getWriteDelay();
+  }
+
+  /** Returns the thread that runs Raft for all shards, so that its delay can be measured. */
+  public Executor getRaftExecutor() {
+    return raftLoop;
+  }
+
   /** Returns whether the last write and sync of the log took over 500 ms. */
   public boolean isDiskSlow() {
     return sharedLog.isLastWriteSlow();

@@ -16,6 +16,7 @@ import dev.baton.protocol.CallCounters;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.NodeStatus;
+import dev.baton.protocol.ServerLoad;
 import dev.baton.replica.Journal;
 import dev.baton.replica.JournalOptions;
 import dev.baton.server.cluster.ClusterDirectory;
@@ -28,6 +29,7 @@ import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.NodeConfig;
 import dev.baton.server.http.ApiBackend;
 import dev.baton.server.http.HttpApi;
+import dev.baton.server.load.LoadMonitor;
 import dev.baton.server.membership.InitialMembership;
 import dev.baton.server.membership.LocalMembership;
 import dev.baton.server.membership.MembershipClient;
@@ -72,6 +74,7 @@ public final class BatonServer implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(BatonServer.class);
   private static final Duration MEMBERSHIP_INTERVAL = Duration.ofMillis(200);
   private static final Duration SAMPLING_INTERVAL = Duration.ofMillis(500);
+  private static final Duration LOAD_EXCHANGE_INTERVAL = Duration.ofMillis(150);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
 
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(4);
@@ -91,6 +94,7 @@ public final class BatonServer implements Closeable {
   private final LeaderMetrics leaderMetrics;
   private final WorkerEndpoint workers;
   private final Journal journal;
+  private final LoadMonitor loadMonitor;
   private final NodeMonitor monitor;
   private final ServerSecurity security;
   private final HttpApi api;
@@ -155,6 +159,7 @@ public final class BatonServer implements Closeable {
 
     journal = Journal.open(createJournalOptions(options), transport);
     resources.register(journal::close);
+    loadMonitor = new LoadMonitor(node.region(), shards, journal, leaderMetrics::getSentCallCount);
     monitor =
         new NodeMonitor(
             journal,
@@ -190,7 +195,12 @@ public final class BatonServer implements Closeable {
                 metrics.getRegistry()),
             config,
             security);
-    resources.register(new HttpListener(api)).startListening(listenAddress);
+    HttpListener listener = resources.register(new HttpListener(api));
+    listener.startListening(listenAddress);
+    loadMonitor.setHttpEventLoops(listener.listEventLoops());
+    resources
+        .register(new PeriodicTasks("load-monitor"))
+        .scheduleTask(LoadMonitor.TICK_INTERVAL, loadMonitor::tick);
     logger.info(
         "Started node={} region={} address={} listen_address={}",
         node.name(),
@@ -339,8 +349,11 @@ public final class BatonServer implements Closeable {
         Suppliers.memoizeWithExpiration(
             () -> leaderMetrics.buildCallCounters(gateway.getProviderStatuses()),
             SAMPLING_INTERVAL);
+    Supplier<ServerLoad> load =
+        Suppliers.memoizeWithExpiration(loadMonitor::getLoad, LOAD_EXCHANGE_INTERVAL);
     return () ->
         NodeStatus.newBuilder()
+            .setLoad(load.get())
             .setRelease(FormatVersions.RELEASE)
             .addAllWorkers(workers.listWorkers())
             .setWarmingUp(shards.isWarmingUpWorkers())

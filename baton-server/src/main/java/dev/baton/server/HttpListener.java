@@ -11,7 +11,10 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** The event loops that serve the HTTP API and the worker protocol on the node's address. */
@@ -27,6 +30,7 @@ final class HttpListener implements Closeable {
 
   private final HttpApi api;
   private final Vertx vertx;
+  private final List<Executor> eventLoops = new CopyOnWriteArrayList<>();
 
   HttpListener(HttpApi api) {
     this.api = api;
@@ -51,7 +55,11 @@ final class HttpListener implements Closeable {
             .setPerFrameWebSocketCompressionSupported(false)
             .setPerMessageWebSocketCompressionSupported(false);
     Supplier<Deployable> serverFactory =
-        () -> _ -> api.createServer(vertx, options).listen(address.getPort(), address.getHost());
+        () ->
+            context -> {
+              eventLoops.add(task -> context.runOnContext(_ -> task.run()));
+              return api.createServer(vertx, options).listen(address.getPort(), address.getHost());
+            };
     try {
       vertx
           .deployVerticle(serverFactory, new DeploymentOptions().setInstances(THREAD_COUNT))
@@ -61,6 +69,11 @@ final class HttpListener implements Closeable {
     } catch (CompletionException e) {
       throw new IOException("Cannot listen on %s: %s".formatted(address, e.getCause()), e);
     }
+  }
+
+  /** Is empty before {@link #startListening}. */
+  List<Executor> listEventLoops() {
+    return eventLoops;
   }
 
   @Override

@@ -13,6 +13,11 @@ public interface WorkerSession {
     return 0;
   }
 
+  /** Returns the current round trip of a ping, which rises while none is answered. */
+  default long getPingDelayMillis() {
+    return 0;
+  }
+
   /**
    * Reserves the server's memory for reading a history and passing it to {@link #sendMessage}.
    * Returns the action that releases it, or null if earlier histories must be sent first.

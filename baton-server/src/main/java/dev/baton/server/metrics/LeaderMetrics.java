@@ -111,6 +111,10 @@ public final class LeaderMetrics implements ShardMetrics {
     taskTypes.recordOutcome(type, state, ageMillis);
   }
 
+  public long getSentCallCount() {
+    return sendDelay.count();
+  }
+
   public Timer getCommitLatency() {
     return commitLatency;
   }

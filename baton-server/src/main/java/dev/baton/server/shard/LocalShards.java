@@ -57,7 +57,7 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   private final List<ShardThread> threads;
   private final ThreadAssigner threadAssigner;
   private final ReadExecutor readExecutor;
-  private List<? extends WorkerSession> workerSessions = List.of();
+  private volatile List<? extends WorkerSession> workerSessions = List.of();
 
   public LocalShards(OverloadDetector overloadDetector) {
     this.overloadDetector = overloadDetector;
@@ -107,6 +107,14 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
 
   public @Nullable ShardHost findHost(int shard) {
     return hosts.get(shard);
+  }
+
+  public List<? extends Executor> listThreads() {
+    return threads;
+  }
+
+  public List<? extends WorkerSession> listWorkers() {
+    return workerSessions;
   }
 
   public Duration getMaxThreadLag() {

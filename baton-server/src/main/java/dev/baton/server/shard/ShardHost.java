@@ -5,6 +5,7 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 
 import com.google.common.collect.Lists;
 import dev.baton.core.Shard;
+import dev.baton.core.port.DelayMeter;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.StateStore;
@@ -51,6 +52,7 @@ public final class ShardHost {
   private final LeadershipListener leadershipListener;
   private final Replica replica;
   private final AtomicLong eventCount = new AtomicLong();
+  private volatile DelayMeter commits = new DelayMeter();
   private volatile long leaderTerm;
   private volatile boolean handingOver;
   private volatile boolean drained;
@@ -98,6 +100,11 @@ public final class ShardHost {
   /** Returns the term in which this replica leads, or 0. */
   public long getLeaderTerm() {
     return leaderTerm;
+  }
+
+  /** Returns the current time from a proposal to its apply, or 0 without a recent proposal. */
+  public long getCommitLatencyMillis(long nowNanos) {
+    return commits.getDelayMillis(nowNanos);
   }
 
   /** Returns whether this replica leads and has not begun a handover. */
@@ -281,6 +288,9 @@ public final class ShardHost {
 
     @Override
     public void onEntryCommitted(long entryIndex, long term, LogEntry entry) {
+      if (term == leaderTerm) {
+        commits.recordReply(entry.getSequence(), System.nanoTime());
+      }
       shard.applyEntry(entryIndex, term, entry);
       eventCount.incrementAndGet();
     }
@@ -293,7 +303,12 @@ public final class ShardHost {
     @Override
     public void onLeadershipStarted(Election election) {
       // The constructor may not have assigned `replica` yet, but it has before the first tick.
-      ReplicatedLog log = (entryTerm, entry) -> replica.propose(entryTerm, entry);
+      ReplicatedLog log =
+          (entryTerm, entry) -> {
+            commits.recordRequest(entry.getSequence(), System.nanoTime());
+            replica.propose(entryTerm, entry);
+          };
+      commits = new DelayMeter();
       shard.startLeading(log, election);
       eventCount.incrementAndGet();
       handingOver = false;

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.baton.core.port.DelayMeter;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Hello;
@@ -55,6 +56,7 @@ final class WorkerConnection implements WorkerSession {
   private final OutboundQueue outboundQueue;
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final SessionLease lease = new SessionLease(System.nanoTime());
+  private final DelayMeter pings = new DelayMeter();
   private volatile @Nullable Hello hello;
   private volatile boolean closed;
   private volatile long queueingDelayMillis;
@@ -94,6 +96,11 @@ final class WorkerConnection implements WorkerSession {
   @Override
   public long getQueueingDelayMillis() {
     return queueingDelayMillis;
+  }
+
+  @Override
+  public long getPingDelayMillis() {
+    return pings.getDelayMillis(System.nanoTime());
   }
 
   @Override
@@ -187,6 +194,7 @@ final class WorkerConnection implements WorkerSession {
       case HELLO -> handleHello(message.getHello());
       case PONG -> {
         lease.recordPong(message.getPong(), System.nanoTime());
+        pings.recordReply(message.getPong(), System.nanoTime());
         queueingDelayMillis = message.getQueueingDelayMillis();
       }
       case UPDATE -> submitToShard(message.getUpdate().getExecution(), message);
@@ -245,6 +253,7 @@ final class WorkerConnection implements WorkerSession {
     }
     // Bypasses the outbound queue, so that a backlog does not cost the worker its lease.
     if (!frameWriter.hasRemainingFragments()) {
+      pings.recordRequest(ping.getPing(), nowNanos);
       startFrame(Buffer.buffer(OutboundQueue.encodeFrame(ping.build())));
     }
     if (draining) {

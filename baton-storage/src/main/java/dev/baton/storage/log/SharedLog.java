@@ -2,6 +2,7 @@ package dev.baton.storage.log;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.port.DelayMeter;
 import dev.baton.raft.HardState;
 import dev.baton.raft.Write;
 import java.io.Closeable;
@@ -36,6 +37,7 @@ public final class SharedLog implements Closeable {
 
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final Duration MAX_WRITE_SAMPLE_AGE = Duration.ofSeconds(5);
   private static final Duration SLOW_WRITE_THRESHOLD = Duration.ofMillis(500);
 
   private record PendingWrite(List<LogRecord> records, CompletableFuture<Void> completion) {}
@@ -53,6 +55,7 @@ public final class SharedLog implements Closeable {
   private final AtomicLong uncompressedPosition = new AtomicLong();
   private volatile @Nullable Long writeStartNanos;
   private volatile boolean lastWriteSlow;
+  private final DelayMeter writeMeter = new DelayMeter(MAX_WRITE_SAMPLE_AGE);
 
   /**
    * Recovers the log. The caller keeps ownership of {@code store} and {@code marker}.
@@ -177,6 +180,11 @@ public final class SharedLog implements Closeable {
     return startNanos != null
         && Math.min(nowNanos - startNanos, nowNanos - appender.getLastSyncNanos())
             > STALL_TIMEOUT.toNanos();
+  }
+
+  /** Returns the current duration of a write and its sync, which rises while one is unfinished. */
+  public Duration getWriteDelay() {
+    return Duration.ofMillis(writeMeter.getDelayMillis(System.nanoTime()));
   }
 
   public boolean isLastWriteSlow() {
@@ -369,6 +377,7 @@ public final class SharedLog implements Closeable {
     writes.forEach(write -> records.addAll(write.records()));
     long startNanos = System.nanoTime();
     writeStartNanos = startNanos;
+    writeMeter.recordRequest(startNanos, startNanos);
     try {
       appendRecords(records);
       writes.forEach(write -> write.completion().complete(null));
@@ -376,6 +385,7 @@ public final class SharedLog implements Closeable {
       writes.forEach(write -> write.completion().completeExceptionally(e));
     } finally {
       writeStartNanos = null;
+      writeMeter.recordReply(startNanos, System.nanoTime());
     }
     Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
     lastWriteSlow = duration.compareTo(SLOW_WRITE_THRESHOLD) > 0;
