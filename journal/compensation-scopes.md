@@ -26,6 +26,9 @@ compensated every second scope and then failed took 0.58 s with 20 scopes, 3.9 s
 | Go on at once | Every takeover would reorder compensations that a resend settles in a second. |
 | **Go on after 10 s** | The server's timer and event need no further step, and survive a takeover. Each unresolved compensation adds its 10 s. |
 
+One delay for the whole task was considered and rejected. The first deferral gives up the order only for that compensation, and a later refund should still precede the release of its seat
+if a resend settles it in a second. The sum is bounded: `CompensationProgressTest` shows 30 s for three. A provider that is down costs 70 s for each, because an unsent call is listed only after 60 s.
+
 ## Skip
 
 Apply cannot read a history, so the request is planned from it and applies only at the same event count, as a reset does. It starts a new generation, which rejects an attempt that a retry

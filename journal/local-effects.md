@@ -40,15 +40,32 @@ took 16.8 s and 2,000 computed values 0.07 s. CPU time was not measured.
 | Does it save an intent? | Yes. Nothing tells a charge from a computation, so the cheap form got the new name. A recorded step of 0.1.0 matches either. |
 | Does it run again after a lost worker? | Yes, as documented in 0.1.0. Otherwise every takeover would leave database writes to an operator. |
 | Does a cancelled task wait for its unknown outcome? | No. It has no compensation, so the task releases its holds and the step stays listed. A marker step keeps a later outcome from changing the replay. |
-| Does it run in a cancellation handler? | Yes. **Wrong guess: that it could be refused like any step.** A test of 0.1.0 failed: a handler was the only way to reverse a local step, and an upgrade would have skipped those refunds in silence. Code that catches the exception and goes on can therefore still start one. |
+| Does it run in a cancellation handler? | Only in `runUninterruptibly`. At first it did run there, because in 0.1.0 a handler was the only way to reverse a local step. But `catch (RuntimeException e)` around an optional step then charged a cancelled booking, and nothing tells that code from a handler. The opt-in costs an upgrade step. Interruptibility is not compared on replay, so recorded handlers match with or without it. |
 
 A step with a compensation is retried after a cancellation, as an effect is resent to a provider that deduplicates. It may then apply and be reversed.
-A data loss does not hold local steps, because their keys do not depend on the step's index.
+
+## After a data loss
+
+**Wrong guess: that local steps need no hold, because their keys do not depend on the step's index.** The form without a key has none, and `withMaxAttempts(1)` is for systems that do not deduplicate.
+Both repeated what the lost writes had run. A local step now gets the lost attempt that an effect gets, and no permit while it has it. So resolution, resend and release work unchanged.
+
+| Question | Decision |
+|---|---|
+| Is the lost attempt number 1? | No, the step has 0 attempts. Otherwise confirming the disks would leave a step with one allowed attempt listed, although it never ran. |
+| How does the worker tell a hold from a cancellation? | By `LocalPermit.held`. A denial alone made it abandon the step and cancel the task. |
+| And a step that follows a cancellation? | It is listed, because in the lost writes it may have preceded the cancellation. |
+
+The first version could not be released: a worker reports a wait only with another update, and a denial left none. All 11 cases of `LocalDataLossTest` failed before.
+
+## A late success
+
+`LateLocalStepTest` saves `not_applied` for a running attempt that then succeeds, and for one whose success is reported after its task has failed. Both were compensated once, without a change to the product.
 
 ## Stale workers
 
 Interrupting at the session's end would be too late: a worker gives up a session after 3 s, and its task had finished elsewhere after 2.3 to 2.8 s. It now interrupts after 1.5 s of silence,
 the length of its lease, and replays the task if the session survives. No interrupt precedes the first instruction after a pause, so only the epoch fences that case.
+A lease check before the write would leave the same gap, between the check and the write. `LateLocalStepTest.ownerEpochFencesTheWriteOfAFormerOwner` shows the fence.
 
 ## A region's loss
 

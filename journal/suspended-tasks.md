@@ -24,3 +24,15 @@ All tasks had completed 6.0 s after the previous code's JVM was launched, and th
 Skipping a signal that does not map was rejected. If a bad deployment changed the type, it would discard every customer's confirmation for good.
 The task is still suspended, but code can catch `InvalidSignalException`, and the timeout of a resumably suspended task retries it, so that it compensates.
 A task without a timeout waits for an operator. A cancellation still needs a retry, because scripts and the runbook send both.
+
+## A local step at the timeout
+
+A task that a local step had suspended stayed so past its timeout, with its holds open.
+
+| At the timeout | Result |
+|---|---|
+| Compensate at once | No local code runs, but the status query and the cancellation handlers are skipped. |
+| **Retry once** | A step without a compensation gets no permit, and stays listed. One with a compensation is queried and retried as its policy allows. A second suspension compensates. |
+
+The server needs no mark from the worker: an open local step is the condition. A compensable or uninterruptible step that spins or crashes its worker therefore does so once more.
+`computeValue` has no side effects, so its exceptions are now resumable like any other code's. Four cases of `SuspendedTaskTest` failed before.

@@ -12,6 +12,7 @@ import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,9 +24,14 @@ import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.DecideDataLoss;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.LocalPermit;
+import dev.baton.protocol.LocalReport;
 import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.TaskUpdate;
 import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -58,6 +64,45 @@ final class DataLossTest extends ShardFixture {
     assertThat(getOutcomes()).containsExactly(OUTCOME_DECLINED);
     assertThat(shard.buildSummary().getDataLossSuspected()).isFalse();
     assertThat(decideLoss(true)).isEqualTo(RESULT_CODE_DUPLICATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void holdsLocalStepUntilDisksAreConfirmed(boolean hasOwnAttempt) {
+    var charge =
+        StepDefinition.newBuilder().setName("charge").setKind(STEP_KIND_EFFECT).setLocal(true);
+    startTask(TASK_ID);
+    if (hasOwnAttempt) {
+      submitUpdate(
+          buildUpdate(TASK_ID, 0, charge).toBuilder().clearBlockedAtCompletedCount().build());
+      settle();
+    }
+    int nextAttempt = hasOwnAttempt ? 2 : 1;
+    restartMachines(LONG_DOWNTIME);
+    if (!hasOwnAttempt) {
+      scheduleStep(TASK_ID, 0, charge);
+    }
+
+    assertThat(requestLocalAttempt(nextAttempt))
+        .isEqualTo(LocalPermit.newBuilder().setHeld(true).build());
+    assertListedReason("disks_unconfirmed");
+    ExecutionId heldExecution = worker.getExecution(TASK_ID);
+    decideLoss(false);
+    runFor(Duration.ofMillis(200));
+
+    assertThat(worker.getExecution(TASK_ID)).isNotEqualTo(heldExecution);
+    assertThat(requestLocalAttempt(nextAttempt).getGranted()).isTrue();
+  }
+
+  private LocalPermit requestLocalAttempt(int attempt) {
+    submitUpdate(
+        TaskUpdate.newBuilder()
+            .setExecution(worker.getExecution(TASK_ID))
+            .setFirstStepIndex(1)
+            .setLocalReport(LocalReport.newBuilder().setRequestedAttempt(attempt))
+            .build());
+    settle();
+    return worker.notifications.getLast().getLocalPermit();
   }
 
   @Test

@@ -50,7 +50,7 @@ public interface TaskContext {
 
   /**
    * Saves the intent to run {@code code}, runs it, and saves its result. After a cancellation it
-   * starts only in code that has caught the {@link TaskCancelledException}. It runs again if its
+   * starts only inside {@link #runUninterruptibly} or a compensation function. It runs again if its
    * worker is lost, and after an exception, which suspends the task, at an operator's retry. A task
    * that is stopped meanwhile lists the step as an unresolved effect instead. The code must not use
    * this context, except for {@link #getOwnerEpoch}. For an idempotency key, retries, a status

@@ -41,6 +41,7 @@ final class HistoryChecker {
   private final BitSet indexesAfterCancellation = new BitSet();
   private final Map<Integer, Integer> attemptCounts = new HashMap<>();
   private boolean isCancelled;
+  private boolean isTimedOut;
   private boolean isSkipped;
   private TaskState state = TASK_STATE_RUNNING;
   private boolean isResumable;
@@ -83,13 +84,14 @@ final class HistoryChecker {
       case CANCEL_REQUESTED -> {
         checkCondition(event.getCancelRequested().getAttribution());
         isCancelled = true;
+        isTimedOut |= event.getCancelRequested().getTimedOut();
       }
       case STATE_CHANGED -> {
         StateChanged change = event.getStateChanged();
         if (change.getAttribution().getActor().equals(Suspensions.ACTOR)) {
           Invariant.AUTOMATIC_RETRY.check(
-              isResumable,
-              "sequence=%d follows no resumable suspension in %s",
+              isResumable || (isTimedOut && hasOpenLocalStep()),
+              "sequence=%d follows neither a resumable suspension nor a local step's in %s",
               event.getSequence(),
               snapshot);
         } else {
@@ -100,6 +102,11 @@ final class HistoryChecker {
       }
       default -> {}
     }
+  }
+
+  private boolean hasOpenLocalStep() {
+    return IntStream.range(0, steps.size())
+        .anyMatch(index -> steps.get(index).getLocal() && !results.containsKey(index));
   }
 
   private void checkLocalAttempt(EffectProgressed progress) {

@@ -2,6 +2,7 @@ package dev.baton.simulation;
 
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.StepCompleted;
+import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskSnapshot;
 import java.util.HashSet;
 import java.util.Set;
@@ -17,8 +18,8 @@ final class HoldChecker {
     for (HistoryEvent event : snapshot.getEventsList()) {
       isHeld = (isHeld || log.followsLoss(taskId, event.getSequence())) && !event.hasTaskReleased();
       StepCompleted completion = event.getStepCompleted();
-      // A local effect is not held: its key is the same at any step index.
-      if (isHeld && event.getStepScheduled().getDefinition().hasRequest()) {
+      StepDefinition step = event.getStepScheduled().getDefinition();
+      if (isHeld && (step.hasRequest() || step.getLocal())) {
         heldIndexes.add(event.getStepScheduled().getStepIndex());
       } else if (event.getEffectProgressed().hasResentBy()) {
         heldIndexes.remove(event.getEffectProgressed().getStepIndex());

@@ -42,7 +42,10 @@ enum Invariant {
   TERMINATION,
   /** A suspended task schedules no step until it is retried. */
   SUSPENSION,
-  /** The server itself retries only a task whose latest suspension is resumable. */
+  /**
+   * The server itself retries only a task whose latest suspension is resumable, or that has timed
+   * out with an open local step.
+   */
   AUTOMATIC_RETRY,
   /** A reset discards no effect with an attempt, and no local step that needs its compensation. */
   SAFE_RESET,

@@ -110,8 +110,12 @@ class CancellationTest extends EnvironmentFixture {
                 context.sleep("delay", Duration.ofHours(1));
                 return input;
               } catch (TaskCancelledException e) {
-                context.runLocalStep(
-                    "release", Integer.class, () -> 1 / (isDatabaseAvailable.get() ? 1 : 0));
+                context.runUninterruptibly(
+                    () ->
+                        context.runLocalStep(
+                            "release",
+                            Integer.class,
+                            () -> 1 / (isDatabaseAvailable.get() ? 1 : 0)));
                 throw e;
               }
             });

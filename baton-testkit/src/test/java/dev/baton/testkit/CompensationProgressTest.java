@@ -85,4 +85,37 @@ class CompensationProgressTest extends EnvironmentFixture {
 
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
   }
+
+  /** The remaining compensations keep their order, so each unresolved one has its own delay. */
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "TAKEOVERS"})
+  void eachUnresolvedCompensationDelaysTheRemainingOnesBy10Seconds(Faults faults) {
+    injectFaults(faults);
+    StubProvider hotel =
+        environment
+            .addProvider("hotel", ProviderGuarantee.NONE)
+            .stubReply("DELETE /room", createReply("room").withLostReply());
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              context.runEffect("seat", createCompensatedRequest("seat"));
+              for (int index = 0; index < 3; index++) {
+                context.runEffect(
+                    "room-" + index,
+                    createRequest("room")
+                        .withCompensation(room -> EffectRequest.delete("hotel", "/room")));
+              }
+              throw new TaskFailedException("rejected");
+            });
+    environment.advanceTime(Duration.ofSeconds(5));
+
+    for (int expectedCallCount = 1; expectedCallCount <= 3; expectedCallCount++) {
+      assertThat(hotel.getReceivedCalls()).hasSize(expectedCallCount);
+      assertThat(listAppliedEffects()).doesNotContain("DELETE /seat-1");
+      environment.advanceTime(Duration.ofSeconds(10));
+    }
+
+    assertThat(listAppliedEffects()).endsWith("DELETE /seat-1");
+    assertThat(task.getUnresolvedStepNames()).hasSize(3);
+  }
 }

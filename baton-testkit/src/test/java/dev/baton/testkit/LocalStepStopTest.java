@@ -9,13 +9,16 @@ import dev.baton.sdk.LocalStep;
 import dev.baton.sdk.StartOptions;
 import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.TaskContext;
+import dev.baton.sdk.TaskDefinition;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local steps of a task that is cancelled or times out. */
 class LocalStepStopTest extends EnvironmentFixture {
@@ -157,5 +160,63 @@ class LocalStepStopTest extends EnvironmentFixture {
 
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_CANCELLED);
     assertThat(chargeCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void startsNoLocalStepWithoutAKeyAfterACaughtCancellation(Faults faults) {
+    injectFaults(faults);
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              try {
+                context.awaitSignal("discount", String.class);
+              } catch (RuntimeException e) {
+                // The booking continues without a discount.
+              }
+              return context.runLocalStep("charge", Integer.class, chargeCount::incrementAndGet);
+            });
+
+    task.cancel();
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_CANCELLED);
+    assertThat(chargeCount).hasValue(0);
+  }
+
+  /** Release 0.1.0 recorded a local step only with its result, as {@code computeValue} does. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replaysALocalStepThatAnEarlierReleaseRanAfterACancellation(boolean isUninterruptible) {
+    recordReleasedMapping();
+    TestTask task =
+        startTask(
+            createCancellationHandler(
+                context ->
+                    context.computeValue("fee", Integer.class, chargeCount::incrementAndGet)));
+    task.cancel();
+    Function<TaskContext, Integer> chargeFee =
+        context -> context.runLocalStep("fee", Integer.class, chargeCount::incrementAndGet);
+
+    deployCode(
+        createCancellationHandler(
+            isUninterruptible
+                ? context -> context.callUninterruptibly(() -> chargeFee.apply(context))
+                : chargeFee));
+
+    assertThat(task.awaitResult(Integer.class)).isEqualTo(1);
+    assertThat(chargeCount).hasValue(1);
+  }
+
+  private static TaskDefinition<String, Integer> createCancellationHandler(
+      Function<TaskContext, Integer> handler) {
+    return (context, input) -> {
+      try {
+        return context.awaitSignal("confirmed", Integer.class);
+      } catch (TaskCancelledException e) {
+        int result = handler.apply(context);
+        context.runUninterruptibly(() -> context.sleep("grace", Duration.ofHours(1)));
+        return result;
+      }
+    };
   }
 }

@@ -4,17 +4,27 @@ import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.InvalidSignalException;
+import dev.baton.sdk.LocalStep;
 import dev.baton.sdk.StartOptions;
+import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.TaskContext;
+import dev.baton.sdk.TaskDefinition;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A suspended task continues without an operator where that is safe. */
 class SuspendedTaskTest extends EnvironmentFixture {
   record Change(long amount) {}
+
+  private final AtomicInteger attemptCount = new AtomicInteger();
 
   private static long bookSeat(TaskContext context, String input) {
     context.runEffect("seat", createCompensatedRequest("seat"));
@@ -128,5 +138,83 @@ class SuspendedTaskTest extends EnvironmentFixture {
 
     assertThat(task.getState()).isEqualTo(TASK_STATE_SUSPENDED);
     assertThat(chargeCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void timeoutCompensatesATaskThatLocalCodeHasSuspended(boolean hasSideEffects) {
+    Callable<Void> code = this::failAttempt;
+    TestTask task =
+        startTaskWithTimeout(
+            (context, input) -> {
+              context.runEffect("seat", createCompensatedRequest("seat"));
+              return hasSideEffects
+                  ? context.runLocalStep("charge", Void.class, code)
+                  : context.computeValue("price", Void.class, code);
+            });
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
+
+    environment.advanceTime(Duration.ofMinutes(11));
+
+    assertThat(task.getState()).isEqualTo(TASK_STATE_FAILED);
+    assertThat(listAppliedEffects()).containsExactly("POST /seat", "DELETE /seat-1");
+    if (hasSideEffects) {
+      assertThat(attemptCount).hasValue(1);
+      assertThat(task.getUnresolvedStepNames()).containsExactly("charge");
+    }
+  }
+
+  @Test
+  void timeoutCompensatesASuspendedLocalStepThatItsStatusQueryFinds() {
+    LocalStep<Resource> charge =
+        LocalStep.<Resource>of(Resource.class, attempt -> failAttempt())
+            .withStatusQuery(key -> Optional.of(new Resource("capture-1")))
+            .withCompensation(paid -> EffectRequest.delete("shop", "/{id}", paid.id()));
+    TestTask task =
+        startTaskWithTimeout(
+            (context, input) -> {
+              context.runLocalStep("charge", charge);
+              return bookSeat(context, input);
+            });
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
+
+    environment.advanceTime(Duration.ofMinutes(11));
+
+    assertThat(task.getState()).isEqualTo(TASK_STATE_FAILED);
+    assertThat(attemptCount).hasValue(1);
+    assertThat(listAppliedEffects()).containsExactly("DELETE /capture-1");
+  }
+
+  @Test
+  void localStepThatThrowsAfterTheTimeoutIsRetriedOnceAndListed() {
+    TestTask task =
+        startTaskWithTimeout(
+            (context, input) -> {
+              try {
+                return bookSeat(context, input);
+              } catch (TaskCancelledException e) {
+                context.runUninterruptibly(
+                    () -> context.runLocalStep("release", Void.class, this::failAttempt));
+                throw e;
+              }
+            });
+
+    environment.advanceTime(Duration.ofMinutes(12));
+
+    assertThat(task.getState()).isEqualTo(TASK_STATE_FAILED);
+    assertThat(listAppliedEffects()).containsExactly("POST /seat", "DELETE /seat-1");
+    assertThat(attemptCount).hasValue(2);
+    assertThat(task.getUnresolvedStepNames()).containsExactly("release");
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals") // It never returns.
+  private <T> T failAttempt() {
+    throw new NullPointerException("Attempt " + attemptCount.incrementAndGet());
+  }
+
+  private TestTask startTaskWithTimeout(TaskDefinition<String, ?> code) {
+    deployCode(code);
+    return environment.startTask(
+        "task-1", "test", "input", StartOptions.DEFAULT.withTimeout(Duration.ofMinutes(10)));
   }
 }

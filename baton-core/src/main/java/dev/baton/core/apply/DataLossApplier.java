@@ -15,6 +15,7 @@ import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.StepKind;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Applies the commands about writes that may be lost. In those writes a surviving task may have
@@ -138,7 +139,7 @@ final class DataLossApplier {
   }
 
   private void updateOpenEffects() {
-    for (OpenStep step : state.getSteps().listCalls(call -> true)) {
+    for (OpenStep step : listOpenEffects()) {
       OpenStepRecord.Builder record = step.getRecord().toBuilder();
       int lostIndex = record.getUncertainAttemptsList().indexOf(DataLosses.LOST_ATTEMPT);
       if (lostIndex >= 0) {
@@ -152,8 +153,20 @@ final class DataLossApplier {
       } else if (lostIndex >= 0) {
         restartTimeout(record);
         steps.updateCall(step, record);
+        if (record.getLocal()) {
+          steps.invalidateExecution(
+              step.getTask()); // Its worker requests the denied attempt again.
+        }
       }
     }
+  }
+
+  private List<OpenStep> listOpenEffects() {
+    Stream<OpenStep> localEffects =
+        state.getTasks().getLiveTasks().values().stream()
+            .flatMap(task -> task.getOpenSteps().stream())
+            .filter(step -> step.getRecord().getLocal());
+    return Stream.concat(state.getSteps().listCalls(call -> true).stream(), localEffects).toList();
   }
 
   /**

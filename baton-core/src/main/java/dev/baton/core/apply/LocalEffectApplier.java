@@ -1,5 +1,8 @@
 package dev.baton.core.apply;
 
+import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
+
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
@@ -17,18 +20,35 @@ import dev.baton.protocol.StepRules;
  * applied from its scheduling on, so only its worker or an operator completes it.
  */
 record LocalEffectApplier(
-    ShardState state, ApplyObserver observer, StepTransitions steps, OutcomeApplier outcomes) {
+    ShardState state,
+    ApplyObserver observer,
+    StepTransitions steps,
+    OutcomeApplier outcomes,
+    DataLossApplier losses) {
   /** For how long an attempt is assumed to run without a report: the default code timeout. */
   private static final long MAX_ATTEMPT_MILLIS = 60_000;
 
-  /** Opens the step of {@code record}, and permits its first attempt. */
-  void openEffect(Task task, StepDefinition definition, OpenStepRecord.Builder record) {
+  /**
+   * Opens the step of {@code record}, and permits its first attempt unless a data loss holds it.
+   * Only a held step is opened with {@code isInterrupted}.
+   */
+  void openEffect(
+      Task task, StepDefinition definition, OpenStepRecord.Builder record, boolean isInterrupted) {
     record
         .setLocal(true)
         .setCompensable(definition.getCompensable())
         .setProvider(StepRules.LOCAL_PROVIDER);
-    openAttempt(record);
-    observer.onLocalPermit(state.getSteps().createStep(task, record.build()), true);
+    boolean isHeld = losses.addLostAttempt(task, record);
+    if (!isHeld) {
+      openAttempt(record);
+    }
+    OpenStep step = state.getSteps().createStep(task, record.build());
+    if (isInterrupted) {
+      steps.interruptStep(step, INTERRUPTION_TASK_STOPPING);
+    } else if (isHeld) {
+      steps.updateCall(step, record);
+    }
+    observer.onLocalPermit(step, !isHeld);
   }
 
   /** Returns false if the worker's execution has diverged from the journal. */
@@ -56,7 +76,10 @@ record LocalEffectApplier(
     if (report.getUnresolvedReason().equals(StepRules.ATTEMPT_FAILED_REASON)) {
       record.clearUnreportedUntilMillis();
     }
-    boolean isGranted = report.hasRequestedAttempt() && allowsAnotherAttempt(task, record);
+    boolean isGranted =
+        report.hasRequestedAttempt()
+            && !DataLosses.hasLostAttempt(step)
+            && allowsAnotherAttempt(task, record);
     if (isGranted) {
       openAttempt(record);
     }

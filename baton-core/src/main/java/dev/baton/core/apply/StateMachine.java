@@ -45,7 +45,7 @@ public final class StateMachine {
             signals,
             calls,
             losses,
-            new LocalEffectApplier(state, observer, steps, outcomes));
+            new LocalEffectApplier(state, observer, steps, outcomes, losses));
     expiry = new ExpiryApplier(state);
     requests = new RequestDeduplicator(state);
   }

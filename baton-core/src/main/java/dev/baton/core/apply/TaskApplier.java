@@ -164,6 +164,22 @@ final class TaskApplier {
           task,
           change,
           state.isFormat3() ? Set.of() : Set.copyOf(update.getDetachedStepIndexesList()));
+      if (isCancelling(task) && task.getProgress().getTimedOut()) {
+        resumeAfterTimeout(task);
+      }
+    }
+  }
+
+  /**
+   * Retries a task that its code or a local step has suspended, so that it compensates. The step
+   * then follows the rules for an unknown outcome in a stopping task.
+   */
+  private void resumeAfterTimeout(Task task) {
+    if (task.getProgress().getState() == TASK_STATE_SUSPENDED
+        && (Suspensions.isResumable(task)
+            || task.getOpenSteps().stream().anyMatch(step -> step.getRecord().getLocal()))) {
+      var unused =
+          retryTask(task, Suspensions.buildRetry("The task's timeout has passed.").build());
     }
   }
 
@@ -271,9 +287,10 @@ final class TaskApplier {
     } else {
       interruptTask(task, Set.of());
     }
-    return request.getTimedOut() && Suspensions.isResumable(task)
-        ? retryTask(task, Suspensions.buildRetry("The task's timeout has passed.").build())
-        : CommandResults.OK;
+    if (request.getTimedOut()) {
+      resumeAfterTimeout(task);
+    }
+    return CommandResults.OK;
   }
 
   private CommandResult retryTask(Task task, RetryTask command) {

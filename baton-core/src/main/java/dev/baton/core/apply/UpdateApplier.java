@@ -263,9 +263,6 @@ final class UpdateApplier {
     if (definition.getKind() == STEP_KIND_LOCAL) {
       return StepRules.buildLocalResult(definition);
     }
-    if (isInterrupted(task, definition) && definition.getLocal()) {
-      return StepTransitions.buildInterruptedResult(INTERRUPTION_TASK_STOPPING);
-    }
     if (isInterrupted(task, definition) && !losses.mayHaveSent(task, definition.getKind())) {
       return StepTransitions.buildInterruptedResult(INTERRUPTION_TASK_STOPPING);
     }
@@ -310,7 +307,7 @@ final class UpdateApplier {
           .setCalendarOffsetMillis(state.getCalendarOffsetMillis())
           .setRequestBytes(InputBodies.computeRestoredBytes(definition.getRequest()));
       if (definition.getLocal()) {
-        localEffects.openEffect(task, definition, record);
+        localEffects.openEffect(task, definition, record, isInterrupted(task, definition));
         return;
       }
       String method = definition.getRequest().getMethod();

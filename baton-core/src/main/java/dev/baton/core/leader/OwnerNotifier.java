@@ -1,10 +1,12 @@
 package dev.baton.core.leader;
 
+import static dev.baton.protocol.Interruption.INTERRUPTION_NONE;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.port.WorkerSession;
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.OwnershipGroup;
 import dev.baton.core.state.Task;
@@ -160,7 +162,12 @@ final class OwnerNotifier {
         step.getTask(),
         TaskNotification.newBuilder()
             .setLocalPermit(
-                LocalPermit.newBuilder().setStepIndex(step.getIndex()).setGranted(isGranted)));
+                LocalPermit.newBuilder()
+                    .setStepIndex(step.getIndex())
+                    .setGranted(isGranted)
+                    .setHeld(
+                        DataLosses.hasLostAttempt(step)
+                            && step.getRecord().getInterruption() == INTERRUPTION_NONE)));
   }
 
   void announceDeferral(OpenStep step) {

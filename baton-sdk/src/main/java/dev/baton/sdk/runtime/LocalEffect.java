@@ -20,6 +20,9 @@ final class LocalEffect {
   /** The server's answer to this execution's latest request for an attempt. */
   volatile @Nullable Boolean isPermitted;
 
+  /** Whether that answer is a denial after a data loss. It is written before the answer. */
+  volatile boolean isHeld;
+
   LocalEffect(int stepIndex) {
     this.stepIndex = stepIndex;
   }
@@ -62,8 +65,9 @@ final class LocalEffect {
     hasFailed = false;
   }
 
+  /** {@code attemptNumber} is 0 if the step was saved without a permit. */
   void recordAttempt(int attemptNumber) {
-    if (attemptNumber > attemptCount) {
+    if (attemptNumber != attemptCount) {
       attemptCount = attemptNumber;
       backoff = null;
       hasFailed = false;

@@ -68,10 +68,12 @@ final class LocalEffectRun {
             id.getTaskId(), id.getInstance(), scheduler.getStartedAtMillis(), definition);
   }
 
-  /** For a step that this execution has just added. A stopping task gets no permit. */
+  /** For a step that this execution has just added. A stopping or held task gets no permit. */
   void runFirstAttempt() {
     if (execution.awaitPermit(step)) {
       runAttempt();
+    } else {
+      effect.recordAttempt(0);
     }
   }
 
@@ -89,7 +91,7 @@ final class LocalEffectRun {
 
   /** Returns whether the server has denied an attempt, because the task is stopping. */
   boolean isDenied() {
-    return isDenied && !step.isCompleted();
+    return isDenied && !effect.isHeld && !step.isCompleted();
   }
 
   /** Follows an attempt with an unknown outcome. Returns false if only an operator can go on. */
@@ -111,6 +113,9 @@ final class LocalEffectRun {
       if (!isDenied) {
         effect.recordAttempt(attemptNumber);
         runAttempt();
+      } else if (effect.isHeld) {
+        // Its update reports the wait that follows, without which the task cannot be released.
+        execution.reportLocalEffect(step, createReport().build());
       }
       return !isDenied;
     }
@@ -204,9 +209,13 @@ final class LocalEffectRun {
   }
 
   private void reportSuccess(@Nullable Object result) {
-    reportResult(
-        Outcome.OUTCOME_SUCCEEDED,
-        scheduler.encodeLocalValue(step.getName(), request.getResultType(), () -> result));
+    ByteString value;
+    try {
+      value = Payloads.encodeLocalValue(result, request.getResultType());
+    } catch (Throwable e) {
+      throw scheduler.suspendAfterLocalFailure(step.getName(), e);
+    }
+    reportResult(Outcome.OUTCOME_SUCCEEDED, value);
   }
 
   private void reportResult(Outcome outcome, ByteString value) {

@@ -100,8 +100,8 @@ final class LocalStepRunner {
     }
   }
 
-  private RuntimeException detachStep(Step step) {
+  private static RuntimeException detachStep(Step step) {
     step.detach();
-    return scheduler.recordFailure(new TaskCancelledException(step.getName()));
+    return new TaskCancelledException(step.getName());
   }
 }

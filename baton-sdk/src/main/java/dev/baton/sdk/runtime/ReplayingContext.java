@@ -331,19 +331,14 @@ class ReplayingContext implements TaskContext {
         .compensateScope(scope, generateStepName(GENERATED_NAME_PREFIX + "compensated:", name));
   }
 
-  /**
-   * The steps of a compensation function run although the task is stopping. So does a callable in
-   * code that has caught the cancellation, which is how it reverses an earlier one.
-   */
+  /** The steps of a compensation function run although the task is stopping. */
   private <T> T runLocalEffect(String stepName, LocalStep<T> request, boolean suspendsOnFailure) {
     Payloads.checkType(request.getResultType());
     StepDefinition definition =
         StepDefinitions.createLocalEffect(qualifyName(stepName))
             .setCompensable(request.getCompensation() != null)
             .setUninterruptible(
-                shared.isUninterruptible
-                    || scheduler.getCompensatedStepName() != null
-                    || (suspendsOnFailure && scheduler.hasThrownCancellation()))
+                shared.isUninterruptible || scheduler.getCompensatedStepName() != null)
             .build();
     Function<Step, ScheduledStep<T>> createFuture =
         step -> new ScheduledStep<>(scheduler, step, request.getResultType());

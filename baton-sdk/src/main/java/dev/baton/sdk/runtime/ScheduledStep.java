@@ -85,7 +85,7 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
     if (result.getOutcome() == Outcome.OUTCOME_SUCCEEDED) {
       return result;
     }
-    throw scheduler.recordFailure(createFailure(step));
+    throw createFailure(step);
   }
 
   /** Returns the exception for a step that has completed without success. */

@@ -8,7 +8,6 @@ import dev.baton.protocol.Messages;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
 import dev.baton.sdk.StepRequest;
-import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.legacy.ReplayedSetOrder;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -35,7 +34,6 @@ final class StepScheduler {
   private boolean isRunningAttempt;
   private Runnable waitListener = () -> {};
   private boolean isLimitedToRecordedSteps;
-  private boolean hasThrownCancellation;
   private @Nullable String compensatedStepName;
 
   StepScheduler(Execution execution, RecordedHistory history, ReplayFailures failures) {
@@ -55,17 +53,6 @@ final class StepScheduler {
 
   boolean isLimitedToRecordedSteps() {
     return isLimitedToRecordedSteps;
-  }
-
-  /** Returns whether the task's code has received a {@link TaskCancelledException}. */
-  boolean hasThrownCancellation() {
-    return hasThrownCancellation;
-  }
-
-  /** Returns {@code failure}, which is about to be thrown to the task's code. */
-  RuntimeException recordFailure(RuntimeException failure) {
-    hasThrownCancellation |= failure instanceof TaskCancelledException;
-    return failure;
   }
 
   /** Only an attempt has a permit, whose commit shows that the execution's epoch is committed. */
@@ -129,24 +116,24 @@ final class StepScheduler {
             .isVersionBeforeLatestAttempt(versionStepName, compensatedStepName);
   }
 
-  /** Returns the recorded value of a local step, or records the one that is supplied. */
+  /**
+   * Returns the recorded value of a local step, or records the one that {@code supplier} computes
+   * without side effects.
+   */
   <T> T recordValue(String stepName, Class<T> type, Callable<?> supplier) {
     StepDefinition definition = StepDefinitions.createLocalStep(stepName).build();
     Step step = matchRecordedStep(definition);
     if (step == null) {
-      ByteString value = encodeLocalValue(stepName, type, supplier);
+      ByteString value;
+      try {
+        value = Payloads.encodeLocalValue(supplier.call(), type);
+      } catch (Throwable e) {
+        Suspensions.suspendResumably(execution, describeLocalFailure(stepName), e);
+        throw new ExecutionEndedError();
+      }
       step = execution.addStep(definition.toBuilder().setLocalValue(value).build());
     }
     return new ScheduledStep<>(this, step, type).get();
-  }
-
-  /** Encodes the supplied value, or suspends the task. */
-  ByteString encodeLocalValue(String stepName, Class<?> type, Callable<?> supplier) {
-    try {
-      return Payloads.encodeLocalValue(supplier.call(), type);
-    } catch (Throwable e) {
-      throw suspendAfterLocalFailure(stepName, e);
-    }
   }
 
   /** Calls {@code code}, which suspends the task if it uses the context. */
@@ -161,8 +148,12 @@ final class StepScheduler {
 
   /** For a failure that is not journaled: code that caught it would diverge on replay. */
   ExecutionEndedError suspendAfterLocalFailure(String stepName, Throwable failure) {
-    Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw", failure);
+    Suspensions.suspendTask(execution, describeLocalFailure(stepName), failure);
     return new ExecutionEndedError();
+  }
+
+  private static String describeLocalFailure(String stepName) {
+    return "Local step \"" + stepName + "\" threw";
   }
 
   void awaitAll(List<Step> steps) {

@@ -62,6 +62,7 @@ final class StepTable {
       case LOCAL_PERMIT -> {
         LocalEffect effect = findLocalEffect(notification.getLocalPermit().getStepIndex());
         if (effect != null) {
+          effect.isHeld = notification.getLocalPermit().getHeld();
           effect.isPermitted = notification.getLocalPermit().getGranted();
         }
         yield notification.getLocalPermit().getStepIndex() < stepCount;
