@@ -36,6 +36,7 @@ public record Expectations(
     @Nullable Duration maxSignalBurst,
     @Nullable Integer maxDelayedStaleCalls,
     @Nullable ResourceLimits resources,
+    @Nullable OverloadLimits overload,
     double minCallsPerSecond,
     boolean staleWorkRefused,
     boolean overloadRefused,
@@ -51,6 +52,28 @@ public record Expectations(
       @Nullable Double maxResidentMib,
       @Nullable Double maxResidentGrowthPercent,
       @Nullable Double maxDiskGrowthPercent) {}
+
+  /**
+   * Limits for each period between two faults or heals, with its takeover.
+   *
+   * @param minCallsPerSecond for the periods without a provider's fault
+   * @param minSurgeCallsPerSecond for those of them with an overload fault
+   * @param maxCallDelayP99 at the providers that have no fault of their own
+   * @param maxRecovery for a period that follows a heal, unless an overload fault is active
+   */
+  public record OverloadLimits(
+      double minCallsPerSecond,
+      double minSurgeCallsPerSecond,
+      @Nullable Duration maxCallDelayP99,
+      @Nullable Duration maxRecovery) {
+    OverloadLimits withScale(double factor) {
+      return new OverloadLimits(
+          minCallsPerSecond * factor,
+          minSurgeCallsPerSecond * factor,
+          maxCallDelayP99,
+          maxRecovery);
+    }
+  }
 
   /** Returns these expectations for a run whose rates are multiplied by {@code factor}. */
   public Expectations withScale(double factor) {
@@ -68,6 +91,7 @@ public record Expectations(
         maxSignalBurst,
         maxDelayedStaleCalls,
         resources,
+        overload == null ? null : overload.withScale(factor),
         minCallsPerSecond * factor,
         staleWorkRefused,
         overloadRefused,

@@ -20,6 +20,8 @@ public enum FaultImpact {
   SERVER_REMOVAL,
   /** As {@link #NO_EXPOSURE}, but short pauses or a degraded link can delay an admitted call. */
   CALL_DELAY,
+  /** As {@link #NO_EXPOSURE}: clients send more than the workload. */
+  OVERLOAD,
   /**
    * No outcome may become unknown: a worker fault, a slow host, a clock error or a graceful
    * restart.

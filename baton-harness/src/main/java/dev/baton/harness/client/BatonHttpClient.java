@@ -12,7 +12,9 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.net.URI;
+import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +73,20 @@ public final class BatonHttpClient implements TaskClient {
     return createWrite(
         formatTaskPath(taskIndex) + "/signals/" + signalName,
         () -> Buffer.buffer("{\"confirmed_by\":\"customer-" + taskIndex + "\"}"));
+  }
+
+  @Override
+  public Request<Void> sendSignal(int taskIndex, String signalName, int sizeBytes) {
+    return createWrite(
+        formatTaskPath(taskIndex) + "/signals/" + signalName,
+        () -> {
+          byte[] randomBytes = new byte[sizeBytes / 4 * 3];
+          ThreadLocalRandom.current().nextBytes(randomBytes);
+          return Buffer.buffer(sizeBytes + 2)
+              .appendString("\"")
+              .appendBytes(Base64.getEncoder().encode(randomBytes))
+              .appendString("\"");
+        });
   }
 
   @Override

@@ -71,7 +71,7 @@ public final class BatonJson {
   public static Buffer formatStartWithOrder(
       String taskType, TaskPlan plan, IntFunction<CallRequest> calls) {
     Buffer json = Buffer.buffer("{\"type\":" + Json.encode(taskType) + ",\"input\":{\"order\":");
-    json.appendBuffer(calls.apply(plan.getStepCount() - 1).body()).appendString(",");
+    json.appendBuffer(calls.apply(plan.getStepCount() - 1).bodyFactory().get()).appendString(",");
     appendSteps(
         json,
         plan,
@@ -143,7 +143,7 @@ public final class BatonJson {
   private static void appendEffect(Buffer json, CallId call, CallRequest request) {
     json.appendString("\"effect\":{\"provider\":" + Json.encode(request.provider()))
         .appendString(",\"path\":\"" + call.formatPath() + "\",\"body\":")
-        .appendBuffer(request.body())
+        .appendBuffer(request.bodyFactory().get())
         .appendString("}");
   }
 

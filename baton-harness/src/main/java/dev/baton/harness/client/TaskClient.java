@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of the system under test. Each method describes a request and sends nothing. */
@@ -48,7 +49,7 @@ public interface TaskClient extends AutoCloseable {
       List<UnresolvedEffect> effects, @Nullable String nextPageToken, boolean incomplete) {}
 
   /** The JSON body that a task posts to {@link CallId#formatPath} at a provider. */
-  record CallRequest(String provider, Buffer body) {}
+  record CallRequest(String provider, Supplier<Buffer> bodyFactory) {}
 
   default ClientFailover getFailover() {
     return ClientFailover.NEXT_REGION;
@@ -58,6 +59,11 @@ public interface TaskClient extends AutoCloseable {
   Request<Void> startTask(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls);
 
   Request<Void> sendSignal(int taskIndex, String signalName);
+
+  /** Pads the signal's value to about {@code sizeBytes}, if the system has a size limit to test. */
+  default Request<Void> sendSignal(int taskIndex, String signalName, int sizeBytes) {
+    return sendSignal(taskIndex, signalName);
+  }
 
   Request<TaskStatus> readStatus(int taskIndex, boolean includePayloads);
 

@@ -1,13 +1,18 @@
 package dev.baton.harness.fault;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.baton.harness.check.FaultImpact;
+import dev.baton.harness.cluster.ClusterSpec;
+import dev.baton.harness.load.Surge;
 import dev.baton.harness.network.Topology;
 import dev.baton.harness.provider.ProviderCondition;
 import dev.baton.harness.provider.ProviderControl;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.OptionalInt;
+import java.util.StringJoiner;
 
 /** Faults in what providers and clients do. */
 final class LoadFaults {
@@ -38,26 +43,55 @@ final class LoadFaults {
     }
   }
 
-  /** Multiplies the rate of starts. */
-  record Overload(double multiplier) implements Fault {
+  /** Adds a {@link Surge} to the workload. Overlapping ones add up. */
+  record Overload(
+      Double multiplier,
+      Double readMultiplier,
+      double signalsPerSecond,
+      int signalBytes,
+      Duration initialSleep,
+      boolean parallelCalls)
+      implements Fault {
     Overload {
-      checkArgument(multiplier > 1, "multiplier=%s must be greater than 1", multiplier);
+      multiplier = requireNonNullElse(multiplier, 1.0);
+      readMultiplier = requireNonNullElse(readMultiplier, 1.0);
+      initialSleep = requireNonNullElse(initialSleep, Duration.ZERO);
+    }
+
+    @Override
+    public void checkCluster(ClusterSpec cluster) {
+      var _ = createSurge();
     }
 
     @Override
     public ActiveFault injectFault(FaultContext context) {
-      context.load().setStartRateMultiplier(multiplier);
-      return new ActiveFault(() -> context.load().setStartRateMultiplier(1));
+      Runnable endAction = context.load().startSurge(createSurge());
+      return new ActiveFault(endAction::run);
+    }
+
+    private Surge createSurge() {
+      return new Surge(
+          multiplier, readMultiplier, signalsPerSecond, signalBytes, initialSleep, parallelCalls);
     }
 
     @Override
     public String describeFault(FaultContext context) {
-      return "overload with %s times the starts".formatted(multiplier);
+      var parts = new StringJoiner(" and ", "overload with ", "");
+      if (multiplier > 1) {
+        parts.add(multiplier + " times the starts");
+      }
+      if (readMultiplier > 1) {
+        parts.add(readMultiplier + " times the reads");
+      }
+      if (signalsPerSecond > 0) {
+        parts.add(signalsPerSecond + " signals/s");
+      }
+      return parts.toString();
     }
 
     @Override
     public FaultImpact getImpact() {
-      return FaultImpact.NO_EXPOSURE;
+      return FaultImpact.OVERLOAD;
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.baton.harness.load;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -16,6 +17,9 @@ final class LiveTasks {
   private final List<LiveTask> tasksByRank = new ArrayList<>();
   private final Int2IntOpenHashMap ranksByTaskIndex = new Int2IntOpenHashMap();
 
+  /** Tasks whose start got 429. They have no rank until they are restored. */
+  private final Int2ObjectOpenHashMap<LiveTask> refusedTasksByIndex = new Int2ObjectOpenHashMap<>();
+
   int getCount() {
     return tasksByRank.size();
   }
@@ -24,9 +28,31 @@ final class LiveTasks {
     return tasksByRank.stream();
   }
 
+  /** Restores a refused task, which an earlier attempt of its start may have saved. */
   @Nullable LiveTask findTask(int taskIndex) {
     int rank = ranksByTaskIndex.getOrDefault(taskIndex, NO_RANK);
-    return rank == NO_RANK ? null : tasksByRank.get(rank);
+    if (rank != NO_RANK) {
+      return tasksByRank.get(rank);
+    }
+    LiveTask refusedTask = refusedTasksByIndex.remove(taskIndex);
+    if (refusedTask != null) {
+      add(refusedTask);
+    }
+    return refusedTask;
+  }
+
+  void markRefused(LiveTask task) {
+    remove(task);
+    refusedTasksByIndex.put(task.taskIndex, task);
+  }
+
+  void restoreRefusedTasks() {
+    refusedTasksByIndex.values().forEach(this::add);
+    refusedTasksByIndex.clear();
+  }
+
+  LiveTask drawUniformly(RandomGenerator random) {
+    return tasksByRank.get(random.nextInt(getCount()));
   }
 
   boolean contains(LiveTask task) {

@@ -26,6 +26,7 @@ import java.util.function.Supplier;
 /** Runs a workload and records what its clients see. Any thread may call its methods. */
 public final class LoadGenerator implements AutoCloseable {
   private static final Duration PROVIDER_EVENT_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration REPLY_COUNT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration DRAIN_PROGRESS_TIMEOUT = Duration.ofSeconds(20);
 
@@ -41,6 +42,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final TaskDriver driver;
   private final TaskStarter starter;
   private final ListingPoller listingPoller;
+  private final TrafficSource traffic;
   private volatile double startRateMultiplier = 1;
   private volatile boolean stopped;
 
@@ -62,6 +64,8 @@ public final class LoadGenerator implements AutoCloseable {
         new StatusReader(client, sender, liveTasks, recorder, settings.startsPerSecond());
     driver = new TaskDriver(thread, client, sender, statusReader, liveTasks);
     starter = new TaskStarter(settings, providers, client, sender, driver, recorder, share);
+    traffic =
+        new TrafficSource(settings, providers, starter, statusReader, sender, liveTasks, driver);
     var operator =
         new SimulatedOperator(providers, providerControl, thread, client, sender, driver);
     listingPoller =
@@ -74,13 +78,12 @@ public final class LoadGenerator implements AutoCloseable {
     var preloadPlans =
         new PlanGenerator(settings, providers, new SplittableRandom(settings.seed()));
     var preloader = new Preloader(settings, preloadPlans, starter, sender);
-    var traffic = new TrafficSource(settings, providers, starter, statusReader, sender, liveTasks);
-    thread.scheduleRepeatedly(
-        GeneratorThread.TICK_INTERVAL, () -> sendDueRequests(preloader, traffic));
+    thread.scheduleRepeatedly(GeneratorThread.TICK_INTERVAL, () -> sendDueRequests(preloader));
     thread.scheduleRepeatedly(
         PROVIDER_EVENT_POLL_INTERVAL,
         () -> providerEvents.readNewEvents(driver::handleProviderEvent));
     thread.scheduleRepeatedly(LagMonitor.INTERVAL, new LagMonitor(Component.CLIENTS, recorder));
+    thread.scheduleRepeatedly(REPLY_COUNT_INTERVAL, sender::recordReplyCounts);
     thread.execute(listingPoller::startPoll);
     return thread.propagateFailure(preloaded);
   }
@@ -99,9 +102,15 @@ public final class LoadGenerator implements AutoCloseable {
                 listingPoller.getListedCount()));
   }
 
-  /** A multiplier below 1 also reduces the status reads. */
+  /** Scales the starts and the status reads, for a ramp from 0 to 1. */
   public void setStartRateMultiplier(double multiplier) {
     startRateMultiplier = multiplier;
+  }
+
+  /** Returns the action that ends {@code surge}. */
+  public Runnable startSurge(Surge surge) {
+    Runnable endAction = thread.runQuery(() -> traffic.addSurge(surge));
+    return () -> thread.execute(endAction);
   }
 
   /** Signals the waiting tasks: all, or those whose first call came from one region. */
@@ -138,7 +147,7 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   /** The rates rise with the preloaded population, which keeps its age distribution stationary. */
-  private void sendDueRequests(Preloader preloader, TrafficSource traffic) {
+  private void sendDueRequests(Preloader preloader) {
     if (stopped) {
       return;
     }
@@ -147,10 +156,8 @@ public final class LoadGenerator implements AutoCloseable {
     if (preloader.isFinished()) {
       preloaded.complete(null);
     }
-    double fraction = preloader.getLoadedFraction();
     int omittedCount =
-        traffic.sendDueRequests(
-            nowNanos, fraction * startRateMultiplier, fraction * Math.min(1, startRateMultiplier));
+        traffic.sendDueRequests(nowNanos, preloader.getLoadedFraction() * startRateMultiplier);
     if (omittedCount > 0) {
       recorder.accept(new RequestsOmitted(nowNanos, omittedCount));
     }

@@ -7,6 +7,7 @@ import dev.baton.harness.client.TaskClient.Request;
 import dev.baton.harness.record.Component;
 import dev.baton.harness.record.Event;
 import dev.baton.harness.record.Event.HarnessLagged;
+import dev.baton.harness.record.Event.RepliesCounted;
 import dev.baton.harness.record.Event.WriteAttempted;
 import dev.baton.harness.record.Event.WriteKind;
 import dev.baton.harness.record.LagMonitor;
@@ -64,6 +65,9 @@ final class RequestSender {
   private int openRequestCount;
   private int openAttemptCount;
   private long refusedRequestCount;
+  private int recentReplyCount;
+  private int recentOverloadedCount;
+  private long clientLagNanos;
   private long lagRecordedNanos = System.nanoTime();
   private boolean stopped;
 
@@ -91,6 +95,18 @@ final class RequestSender {
 
   long getRefusedRequestCount() {
     return refusedRequestCount;
+  }
+
+  /** Returns for how long the attempt of the latest reply had waited for the client's threads. */
+  long getClientLagNanos() {
+    return clientLagNanos;
+  }
+
+  /** Records the replies since the previous call. */
+  void recordReplyCounts() {
+    recorder.accept(new RepliesCounted(System.nanoTime(), recentReplyCount, recentOverloadedCount));
+    recentReplyCount = 0;
+    recentOverloadedCount = 0;
   }
 
   /** Rotates over the regions whose latest reply was not a failure, if there are any. */
@@ -143,7 +159,13 @@ final class RequestSender {
     sendRequest(request, /* isWrite= */ false, regionIndex, policy, _ -> {}, handler);
   }
 
+  /** Sends a write that is no part of its task's plan, so the checker needs no record of it. */
+  void sendUnrecordedWrite(Request<Void> request, int regionIndex, RetryPolicy policy) {
+    sendRequest(request, /* isWrite= */ true, regionIndex, policy, _ -> {}, _ -> {});
+  }
+
   private void recordClientLag(long submittedNanos, long sentNanos) {
+    clientLagNanos = sentNanos - submittedNanos;
     long intervalNanos = LagMonitor.INTERVAL.toNanos();
     if (sentNanos - submittedNanos > intervalNanos
         && sentNanos - lagRecordedNanos > intervalNanos) {
@@ -190,6 +212,8 @@ final class RequestSender {
                   openAttemptCount--;
                   ReplyCode code = reply.code();
                   regionFailed[regionIndex] = code.isRetryable() && code != ReplyCode.OVERLOADED;
+                  recentReplyCount++;
+                  recentOverloadedCount += code == ReplyCode.OVERLOADED ? 1 : 0;
                   refusedRequestCount += code.isRefusal() ? 1 : 0;
                   handler.accept(new Attempt<>(regionIndex, reply));
                 }));

@@ -77,6 +77,7 @@ final class StatusReader {
 
   /** Records the status of every live task as final, whether it has finished or not. */
   void readAllFinalStatuses() {
+    liveTasks.restoreRefusedTasks();
     BulkOperation.runForEach(
         liveTasks.stream().toList(),
         finalReadConcurrency,

@@ -58,10 +58,29 @@ final class TaskDriver {
 
   void handleStartAcknowledged(LiveTask task) {
     if (!task.isStarted()) {
+      var _ = liveTasks.findTask(task.taskIndex); // Another region may have refused the start.
       startedTaskCount++;
       task.markStarted(System.nanoTime());
       handleNewStage(task);
     }
+  }
+
+  /**
+   * Postpones the read that checks the refusal until the end of the run. One read for each refusal
+   * would be a second overload.
+   */
+  void handleStartOverloaded(LiveTask task) {
+    if (!task.isStarted() && liveTasks.contains(task)) {
+      liveTasks.markRefused(task);
+    }
+  }
+
+  /** Sends a signal that no step awaits. */
+  void sendUnawaitedSignal(LiveTask task, long signalNumber, int sizeBytes) {
+    sender.sendUnrecordedWrite(
+        client.sendSignal(task.taskIndex, "note-" + signalNumber, sizeBytes),
+        task.homeRegionIndex,
+        RetryPolicy.UNTIL_OVERLOADED);
   }
 
   /** Finds out whether a start that was never acknowledged was saved. */

@@ -9,6 +9,7 @@ import dev.baton.harness.record.Event;
 import dev.baton.harness.record.Event.TaskOrigin;
 import dev.baton.harness.record.Event.TaskPlanned;
 import dev.baton.harness.record.Event.WriteKind;
+import dev.baton.harness.record.ReplyCode;
 import dev.baton.harness.workload.CallId;
 import dev.baton.harness.workload.PayloadTemplate;
 import dev.baton.harness.workload.ProviderSettings;
@@ -65,6 +66,8 @@ final class TaskStarter {
         code -> {
           if (code.isSuccess()) {
             driver.handleStartAcknowledged(task);
+          } else if (code == ReplyCode.OVERLOADED) {
+            driver.handleStartOverloaded(task);
           } else if (regionIndex == task.homeRegionIndex) {
             driver.handleStartAbandoned(task);
           }
@@ -77,6 +80,6 @@ final class TaskStarter {
     long reference = murmurHash3(murmurHash3(seed) + (long) task.taskIndex * Long.SIZE + stepIndex);
     return new CallRequest(
         providers.get(task.plan.getProviderIndex(stepIndex)).name(),
-        Buffer.buffer(requestTemplate.createPayload(reference)));
+        () -> Buffer.buffer(requestTemplate.createPayload(reference)));
   }
 }

@@ -1,12 +1,18 @@
 package dev.baton.harness.load;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.baton.harness.load.RequestSender.RetryPolicy;
 import dev.baton.harness.record.Event.TaskOrigin;
 import dev.baton.harness.workload.PlanGenerator;
 import dev.baton.harness.workload.ProviderSettings;
+import dev.baton.harness.workload.TaskPlan;
 import dev.baton.harness.workload.WorkloadSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 
 /**
  * Sends starts, status reads and probes when they are due, however slow the replies are. Each has
@@ -15,6 +21,9 @@ import java.util.SplittableRandom;
 final class TrafficSource {
   private static final int MAX_OPEN_REQUEST_COUNT = 200_000;
   private static final double PROBES_PER_SECOND_AND_REGION = 2;
+
+  /** Above this lag a surge would measure the generator, and delay the workload's requests. */
+  private static final long MAX_SURGE_LAG_NANOS = MILLISECONDS.toNanos(50);
 
   private final WorkloadSettings settings;
   private final TaskStarter starter;
@@ -29,6 +38,11 @@ final class TrafficSource {
   private final PoissonProcess starts;
   private final PoissonProcess reads;
   private final PoissonProcess probes;
+  private final TaskDriver driver;
+  private final SplittableRandom surgeRandom;
+  private final PlanGenerator surgePlans;
+  private final List<SurgeSource> surges = new ArrayList<>();
+  private long signalCount;
   private int probeCount;
   private int omittedRequestCount;
 
@@ -38,7 +52,9 @@ final class TrafficSource {
       TaskStarter starter,
       StatusReader statusReader,
       RequestSender sender,
-      LiveTasks liveTasks) {
+      LiveTasks liveTasks,
+      TaskDriver driver) {
+    this.driver = driver;
     this.settings = settings;
     this.starter = starter;
     this.statusReader = statusReader;
@@ -54,26 +70,39 @@ final class TrafficSource {
     starts = new PoissonProcess(random.split(), nowNanos);
     reads = new PoissonProcess(random.split(), nowNanos);
     probes = new PoissonProcess(random.split(), nowNanos);
+    surgeRandom = random.split();
+    surgePlans = new PlanGenerator(settings, providers, surgeRandom);
   }
 
-  /** Multiplies the configured rates by the factors. Returns how many requests it had to omit. */
-  int sendDueRequests(long nowNanos, double startFactor, double readFactor) {
+  /** Returns the action that removes {@code surge}. */
+  Runnable addSurge(Surge surge) {
+    var source = new SurgeSource(surge, System.nanoTime());
+    surges.add(source);
+    return () -> surges.remove(source);
+  }
+
+  /** Multiplies the workload's rates by {@code factor}. Returns how many requests it omitted. */
+  int sendDueRequests(long nowNanos, double factor) {
     omittedRequestCount = 0;
-    starts.advanceTo(nowNanos, settings.startsPerSecond() * startFactor, this::startTask);
-    reads.advanceTo(nowNanos, settings.statusReadsPerSecond() * readFactor, this::readStatus);
+    starts.advanceTo(
+        nowNanos,
+        settings.startsPerSecond() * factor,
+        scheduledNanos ->
+            startTask(plans.drawPlan(), plans.drawRegionIndex(), startRandom, scheduledNanos));
+    reads.advanceTo(nowNanos, settings.statusReadsPerSecond() * factor, this::readStatus);
     probes.advanceTo(nowNanos, PROBES_PER_SECOND_AND_REGION * regionCount, this::sendProbe);
+    surges.forEach(source -> source.sendDueRequests(nowNanos));
     return omittedRequestCount;
   }
 
-  private void startTask(long scheduledNanos) {
+  private void startTask(
+      TaskPlan plan, int homeRegionIndex, RandomGenerator random, long scheduledNanos) {
     if (!tryAdmitRequest()) {
       return;
     }
-    LiveTask task =
-        starter.createTask(
-            plans.drawPlan(), TaskOrigin.ARRIVAL, plans.drawRegionIndex(), scheduledNanos);
-    int requestCount = startRandom.nextDouble() < settings.repeatedStartFraction() ? 2 : 1;
-    if (startRandom.nextDouble() < settings.allRegionStartFraction()) {
+    LiveTask task = starter.createTask(plan, TaskOrigin.ARRIVAL, homeRegionIndex, scheduledNanos);
+    int requestCount = random.nextDouble() < settings.repeatedStartFraction() ? 2 : 1;
+    if (random.nextDouble() < settings.allRegionStartFraction()) {
       requestCount = regionCount;
     }
     for (int offset = 0; offset < requestCount; offset++) {
@@ -102,5 +131,57 @@ final class TrafficSource {
     boolean admitted = sender.getOpenRequestCount() < MAX_OPEN_REQUEST_COUNT;
     omittedRequestCount += admitted ? 0 : 1;
     return admitted;
+  }
+
+  private final class SurgeSource {
+    private final Surge surge;
+    private final PoissonProcess extraStarts;
+    private final PoissonProcess extraReads;
+    private final PoissonProcess signals;
+
+    SurgeSource(Surge surge, long startNanos) {
+      this.surge = surge;
+      extraStarts = new PoissonProcess(surgeRandom.split(), startNanos);
+      extraReads = new PoissonProcess(surgeRandom.split(), startNanos);
+      signals = new PoissonProcess(surgeRandom.split(), startNanos);
+    }
+
+    void sendDueRequests(long nowNanos) {
+      extraStarts.advanceTo(
+          nowNanos,
+          settings.startsPerSecond() * (surge.startMultiplier() - 1),
+          omitWhileLagging(nowNanos, this::startExtraTask));
+      extraReads.advanceTo(
+          nowNanos,
+          settings.statusReadsPerSecond() * (surge.readMultiplier() - 1),
+          omitWhileLagging(nowNanos, TrafficSource.this::readStatus));
+      signals.advanceTo(
+          nowNanos, surge.signalsPerSecond(), omitWhileLagging(nowNanos, _ -> sendSignal()));
+    }
+
+    private LongConsumer omitWhileLagging(long nowNanos, LongConsumer handler) {
+      return scheduledNanos -> {
+        if (Math.max(nowNanos - scheduledNanos, sender.getClientLagNanos()) > MAX_SURGE_LAG_NANOS) {
+          omittedRequestCount++;
+        } else {
+          handler.accept(scheduledNanos);
+        }
+      };
+    }
+
+    private void startExtraTask(long scheduledNanos) {
+      startTask(
+          surge.transformPlan(surgePlans.drawPlan()),
+          surgePlans.drawRegionIndex(),
+          surgeRandom,
+          scheduledNanos);
+    }
+
+    private void sendSignal() {
+      if (liveTasks.getCount() > 0 && tryAdmitRequest()) {
+        driver.sendUnawaitedSignal(
+            liveTasks.drawUniformly(surgeRandom), signalCount++, surge.signalBytes());
+      }
+    }
   }
 }

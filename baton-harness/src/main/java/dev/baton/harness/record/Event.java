@@ -159,4 +159,7 @@ public sealed interface Event {
 
   /** The load generator omitted requests because too many were open. */
   record RequestsOmitted(long timeNanos, int requestCount) implements Event {}
+
+  /** The attempts that have ended in the last second, and those of them that got 429. */
+  record RepliesCounted(long timeNanos, int replyCount, int overloadedCount) implements Event {}
 }

@@ -11,6 +11,7 @@ import dev.baton.harness.record.Event.HarnessLagged;
 import dev.baton.harness.record.Event.ListingChanged;
 import dev.baton.harness.record.Event.ListingRead;
 import dev.baton.harness.record.Event.QueryAnswer;
+import dev.baton.harness.record.Event.RepliesCounted;
 import dev.baton.harness.record.Event.RequestsOmitted;
 import dev.baton.harness.record.Event.SignalBurstStarted;
 import dev.baton.harness.record.Event.StatusQueried;
@@ -44,6 +45,7 @@ final class EventCodec {
   private static final byte SIGNAL_BURST_STARTED = 10;
   private static final byte HARNESS_LAGGED = 11;
   private static final byte REQUESTS_OMITTED = 12;
+  private static final byte REPLIES_COUNTED = 13;
 
   private EventCodec() {}
 
@@ -95,6 +97,10 @@ final class EventCodec {
       }
       case RequestsOmitted omitted ->
           out.put(REQUESTS_OMITTED).putLong(omitted.timeNanos()).putInt(omitted.requestCount());
+      case RepliesCounted replies -> {
+        out.put(REPLIES_COUNTED).putLong(replies.timeNanos());
+        out.putInt(replies.replyCount()).putInt(replies.overloadedCount());
+      }
     }
     out.putShort(start, (short) (out.position() - start));
   }
@@ -163,6 +169,8 @@ final class EventCodec {
           new HarnessLagged(
               in.getLong() + offsetNanos, readEnum(Component.values(), in), in.getLong());
       case REQUESTS_OMITTED -> new RequestsOmitted(in.getLong() + offsetNanos, in.getInt());
+      case REPLIES_COUNTED ->
+          new RepliesCounted(in.getLong() + offsetNanos, in.getInt(), in.getInt());
       default -> throw new IllegalStateException("Corrupt event file: unknown tag=" + tag);
     };
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.google.common.collect.Maps;
+import dev.baton.harness.check.FaultImpact;
 import dev.baton.harness.check.Findings;
 import dev.baton.harness.check.Findings.Counter;
 import dev.baton.harness.check.HistoryChecker;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The verdict and figures of a run.
  *
  * @param figures null if a safety rule was violated
+ * @param periods empty unless the run has figures, and an overload fault or overload limits
  */
 public record Report(
     String name,
@@ -34,7 +36,8 @@ public record Report(
     List<RuleResult> rules,
     Map<Counter, Integer> counts,
     HarnessHealth harness,
-    @Nullable Figures figures) {
+    @Nullable Figures figures,
+    List<Period> periods) {
 
   /** How many observations a rule judged, and the first few that violated it. */
   public record RuleResult(
@@ -67,7 +70,12 @@ public record Report(
       RunDescription run, HistoryChecker.Result result, Set<Rule> applicableRules) {
     Findings findings = result.findings();
     Figures figures = new FigureCalculator(run, result).computeFigures();
-    List<String> failures = Verdict.listFailures(run, result, figures, applicableRules);
+    List<Period> periods =
+        run.expectations().overload() != null
+                || run.faults().stream().anyMatch(fault -> fault.impact() == FaultImpact.OVERLOAD)
+            ? new PeriodCalculator(run, result).computePeriods()
+            : List.of();
+    List<String> failures = Verdict.listFailures(run, result, figures, periods, applicableRules);
     List<RuleResult> rules =
         applicableRules.stream()
             .map(
@@ -87,11 +95,12 @@ public record Report(
         rules,
         Maps.toMap(EnumSet.allOf(Counter.class), findings::getCount),
         HarnessHealth.assessRun(run, result),
-        figures);
+        figures,
+        periods);
   }
 
   private Report withoutFigures() {
-    return new Report(name, passed, failures, rules, counts, harness, null);
+    return new Report(name, passed, failures, rules, counts, harness, null, List.of());
   }
 
   /** Returns the report. Its last line has the verdict and the main figures. */

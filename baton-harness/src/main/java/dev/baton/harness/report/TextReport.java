@@ -22,6 +22,7 @@ final class TextReport {
     Figures figures = report.figures();
     if (figures != null) {
       new FigureFormatter(figures, output.text).appendFigures();
+      output.appendPeriods(report.periods());
       if (!report.passed()) {
         output.appendExamples("The last overdue task of a stall is ", figures.lastTasksOfStalls());
       }
@@ -53,6 +54,39 @@ final class TextReport {
                     counter.name().toLowerCase(Locale.ROOT).replace('_', ' '), formatCount(count));
               }
             });
+    table.appendTo(text);
+  }
+
+  private void appendPeriods(List<Period> periods) {
+    var table =
+        new TextTable(
+            "Period (rates per second, with takeovers)",
+            "seconds",
+            "calls",
+            "delay p50/p99 ms",
+            "starts",
+            "accepted",
+            "reads",
+            "attempts",
+            "429 replies",
+            "cores",
+            "normal after s");
+    for (Period period : periods) {
+      table.addRow(
+          period.description(),
+          formatNumber(period.startSeconds(), 0) + "-" + formatNumber(period.endSeconds(), 0),
+          formatNumber(period.callsPerSecond(), 0),
+          formatNumber(period.callDelay().p50Millis(), 0)
+              + "/"
+              + formatNumber(period.callDelay().p99Millis(), 0),
+          formatNumber(period.offeredStartsPerSecond(), 0),
+          formatNumber(period.acceptedStartsPerSecond(), 0),
+          formatNumber(period.answeredReadsPerSecond(), 0),
+          formatNumber(period.repliesPerSecond(), 0),
+          formatNumber(period.refusalsPerSecond(), 0),
+          formatNumber(period.cores(), 2),
+          formatNumber(period.recoverySeconds(), 1));
+    }
     table.appendTo(text);
   }
 

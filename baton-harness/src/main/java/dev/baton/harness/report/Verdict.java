@@ -3,6 +3,7 @@ package dev.baton.harness.report;
 import static dev.baton.harness.report.TextTable.formatNumber;
 
 import dev.baton.harness.check.Expectations;
+import dev.baton.harness.check.Expectations.OverloadLimits;
 import dev.baton.harness.check.Expectations.ResourceLimits;
 import dev.baton.harness.check.FaultEvent;
 import dev.baton.harness.check.FaultImpact;
@@ -38,7 +39,11 @@ final class Verdict {
   }
 
   static List<String> listFailures(
-      RunDescription run, HistoryChecker.Result result, Figures figures, Set<Rule> rules) {
+      RunDescription run,
+      HistoryChecker.Result result,
+      Figures figures,
+      List<Period> periods,
+      Set<Rule> rules) {
     var verdict = new Verdict(run, result);
     verdict.checkRules(rules);
     verdict.checkCoverage();
@@ -49,6 +54,10 @@ final class Verdict {
     ResourceLimits limits = run.expectations().resources();
     if (limits != null) {
       verdict.checkResources(figures, limits);
+    }
+    OverloadLimits overloadLimits = run.expectations().overload();
+    if (overloadLimits != null) {
+      periods.forEach(period -> verdict.checkPeriod(period, overloadLimits));
     }
     return List.copyOf(verdict.failures);
   }
@@ -171,6 +180,30 @@ final class Verdict {
           "The call delay p50 of " + provider.name(),
           provider.callDelay().p50Millis() / 1000,
           expectations.maxCallDelayP50());
+    }
+  }
+
+  private void checkPeriod(Period period, OverloadLimits limits) {
+    String subject =
+        " from %s s (%s)".formatted(formatNumber(period.startSeconds(), 0), period.description());
+    double minCallsPerSecond =
+        Math.max(
+            limits.minCallsPerSecond(), period.hasOverload() ? limits.minSurgeCallsPerSecond() : 0);
+    requireThat(
+        period.hasProviderFault() || period.callsPerSecond() >= minCallsPerSecond,
+        "The providers completed %s calls/s%s, expected at least %s"
+            .formatted(
+                formatNumber(period.callsPerSecond(), 0),
+                subject,
+                formatNumber(minCallsPerSecond, 0)));
+    if (period.callDelay().count() > 0) {
+      requireAtMost(
+          "The call delay p99" + subject,
+          period.callDelay().p99Millis() / 1000,
+          limits.maxCallDelayP99());
+    }
+    if (period.followsHeal() && !period.hasOverload()) {
+      requireAtMost("The recovery" + subject, period.recoverySeconds(), limits.maxRecovery());
     }
   }
 

@@ -85,6 +85,7 @@ class VerdictTest {
             null,
             null,
             null,
+            null,
             600,
             true,
             true,
@@ -100,6 +101,42 @@ class VerdictTest {
             "1 status queries exceeded the cap of airline",
             "No stale commit or call was refused",
             "No request was refused with 429");
+  }
+
+  @Test
+  void judgesEachPeriodOfAnOverload() throws IOException {
+    history.addFault(FaultImpact.OVERLOAD, "a", 10, 20);
+    history.runDelayedTask(12, 14.1);
+    history.runDelayedTask(30, 30.1);
+    history.addEvent(new Event.RepliesCounted(toNanos(32), 1000, 11));
+    history.addEvent(new Event.RepliesCounted(toNanos(35), 1000, 10));
+    var expectations =
+        new Expectations(
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            new Expectations.OverloadLimits(0, 5, Duration.ofSeconds(1), Duration.ofSeconds(10)),
+            0,
+            false,
+            false,
+            false,
+            false);
+
+    assertThat(history.createReport(directory, expectations).failures())
+        .containsExactly(
+            "The providers completed 0 calls/s from 10 s (<fault> of a), expected at least 5",
+            "The call delay p99 from 10 s (<fault> of a) is 2.00 s, expected at most 1.00 s",
+            "The recovery from 20 s (no fault) is 12.00 s, expected at most 10.00 s");
   }
 
   @Test

@@ -51,7 +51,7 @@ class OrderTest {
         new PlanGenerator(
             Settings.createDefaults(WorkloadSettings.class), providers, new SplittableRandom(1));
     var call =
-        new CallRequest("airline", Buffer.buffer(new PayloadTemplate(1000).createPayload(7)));
+        new CallRequest("airline", () -> Buffer.buffer(new PayloadTemplate(1000).createPayload(7)));
     var inputBytes = new IntSummaryStatistics();
 
     for (int count = 0; count < 200; count++) {

@@ -1,0 +1,7 @@
+# Twenty times the signals for 30 s. They cause no calls, and must not displace the starts.
+extends: ../base/overload-limits.yaml
+duration: 60s
+faults:
+  - {at: 10s, duration: 30s, inject: {kind: overload, signals_per_second: 15000}}
+expect:
+  overload: {min_surge_calls_per_second: 6750}
