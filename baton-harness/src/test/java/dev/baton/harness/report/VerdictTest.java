@@ -108,8 +108,8 @@ class VerdictTest {
     history.addFault(FaultImpact.OVERLOAD, "a", 10, 20);
     history.runDelayedTask(12, 14.1);
     history.runDelayedTask(30, 30.1);
-    history.addEvent(new Event.RepliesCounted(toNanos(32), 1000, 11));
-    history.addEvent(new Event.RepliesCounted(toNanos(35), 1000, 10));
+    history.addEvent(new Event.RepliesCounted(toNanos(37), 1000, 11));
+    history.addEvent(new Event.RepliesCounted(toNanos(39), 1000, 10));
     var expectations =
         new Expectations(
             null,
@@ -136,7 +136,7 @@ class VerdictTest {
         .containsExactly(
             "The providers completed 0 calls/s from 10 s (<fault> of a), expected at least 5",
             "The call delay p99 from 10 s (<fault> of a) is 2.00 s, expected at most 1.00 s",
-            "The recovery from 20 s (no fault) is 12.00 s, expected at most 10.00 s");
+            "The recovery from 25 s (no fault) is 12.00 s, expected at most 10.00 s");
   }
 
   @Test
