@@ -129,9 +129,10 @@ public final class Shard {
   }
 
   /**
-   * Prepares a planned handover: stops sending calls and accepting commands for the rest of the
-   * term, and journals that. {@code onPrepared} must then end the leadership, even if the intended
-   * successor is gone. It is not called if the leadership ends first.
+   * Prepares a planned handover: stops granting permits, and once the earlier ones are used, stops
+   * accepting commands and proposes the release of the send lease. {@code onPrepared} must then end
+   * the leadership, even if the intended successor is gone. It is not called if the leadership ends
+   * first.
    *
    * @return false if nothing was done, because this replica does not lead, has only just been
    *     elected, or is already handing over

@@ -18,7 +18,7 @@ class FormerLeaderCallsTest extends ShardFixture {
   void plannedHandoverWaivesTheWaitAndKeepsOpenCallsPending() {
     RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
     assertThat(shard.prepareHandover(() -> {})).isTrue();
-    settle();
+    runFor(Duration.ofMillis(50));
 
     electLeader();
     settle();
@@ -59,7 +59,7 @@ class FormerLeaderCallsTest extends ShardFixture {
   void waitsForTheGatewayOfAnEarlierTermWhenItsSuccessorFails() {
     startEffect(RecordingGateway.PLAIN);
     assertThat(shard.prepareHandover(() -> {})).isTrue();
-    settle();
+    runFor(Duration.ofMillis(50));
     takeOver();
 
     takeOver();
@@ -128,12 +128,12 @@ class FormerLeaderCallsTest extends ShardFixture {
 
   @Test
   void keepsConfirmingOpenCallsWhileItsReportsAwaitTheirCommit() {
-    for (int index = 0; index < 8; index++) {
+    for (int index = 0; index < 40; index++) {
       startTask("task-" + index);
       scheduleStep("task-" + index, 0, buildEffect(RecordingGateway.PLAIN));
     }
     shard.stopLeading();
-    for (int index = 0; index < 8; index++) {
+    for (int index = 0; index < 40; index++) {
       gateway.calls.get(index).completeWith(ATTEMPT_STATUS_NOT_SENT);
       runFor(Duration.ofMillis(20));
     }

@@ -16,7 +16,6 @@ import dev.baton.core.state.Task;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.GatewayReport;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ReportAttempt;
@@ -45,10 +44,6 @@ final class CallDispatcher {
    * This fraction of a provider's key retention is kept as a margin for clock and delivery errors.
    */
   private static final int RETENTION_MARGIN_DIVISOR = 10;
-
-  /** Changes nothing, so its result shows only that the earlier commands have applied. */
-  private static final Command EMPTY_REPORT =
-      Command.newBuilder().setGatewayReport(GatewayReport.getDefaultInstance()).build();
 
   /** A permit that has been proposed, and the gateway capacity that is held for it. */
   record ProposedPermit(
@@ -111,6 +106,16 @@ final class CallDispatcher {
       // A later leader may still commit the permit, which nobody will then consume.
       outbox.addReport(buildReport(permit, buildUnsentResult("leader_changed")));
     }
+  }
+
+  /** Proposes a former leader's results, which share a commit with the next steps. */
+  void proposeGatewayReport(Command command, Consumer<CommandResult> callback) {
+    Command.Builder shown = command.toBuilder();
+    shown.getGatewayReportBuilder().clearAttempts();
+    for (ReportAttempt report : command.getGatewayReport().getAttemptsList()) {
+      shown.getGatewayReportBuilder().addAttempts(showResult(report));
+    }
+    context.proposals().addCommand(shown.build(), callback);
   }
 
   /** Proposes an operator's or a webhook's outcome, after revoking the effect's unsent permits. */
@@ -192,7 +197,7 @@ final class CallDispatcher {
                 callback.accept(result);
               } else {
                 // The reports of those permits follow the pause in the log.
-                context.proposals().addCommand(EMPTY_REPORT, unused -> callback.accept(result));
+                context.proposals().addBarrier(() -> callback.accept(result));
               }
             });
   }
@@ -260,6 +265,10 @@ final class CallDispatcher {
     return permit != null
         && permit.getAttempt() == step.getRecord().getAttemptCount()
         && permit.tryRevoke();
+  }
+
+  boolean hasUnusedPermit() {
+    return issuedPermits.values().stream().anyMatch(OneUsePermit::isAvailable);
   }
 
   void revokePermit(OpenStep step) {
@@ -364,19 +373,22 @@ final class CallDispatcher {
       outbox.closeCall(report, /* isSaved= */ false);
       return;
     }
-    OpenStep step = context.state().getTasks().findOpenStep(report.getStep());
-    StepResult expectedResult = step == null ? null : step.findFinalResult(report);
-    boolean isSpeculative =
-        step != null
-            && expectedResult != null
-            && owners.showSpeculativeResult(step, expectedResult);
     context
         .proposals()
         .addCommand(
-            Command.newBuilder()
-                .setReportAttempt(report.toBuilder().setSpeculative(isSpeculative))
-                .build(),
+            Command.newBuilder().setReportAttempt(showResult(report)).build(),
             result -> outbox.closeCall(report, /* isSaved= */ !ProposalQueue.isAborted(result)));
+  }
+
+  /** Shows the owner a final result, and returns the report that must be queued at once. */
+  private ReportAttempt.Builder showResult(ReportAttempt report) {
+    OpenStep step = context.state().getTasks().findOpenStep(report.getStep());
+    StepResult expectedResult = step == null ? null : step.findFinalResult(report);
+    return report.toBuilder()
+        .setSpeculative(
+            step != null
+                && expectedResult != null
+                && owners.showSpeculativeResult(step, expectedResult));
   }
 
   private ReportAttempt buildReport(ProposedPermit permit, AttemptResult result) {

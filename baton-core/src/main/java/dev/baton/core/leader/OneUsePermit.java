@@ -41,6 +41,10 @@ final class OneUsePermit implements SendPermit {
     return attempt;
   }
 
+  boolean isAvailable() {
+    return isAvailable.get();
+  }
+
   void revoke() {
     isAvailable.set(false);
   }

@@ -8,6 +8,7 @@ import dev.baton.core.port.ReplicatedLog;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.FormatVersions;
+import dev.baton.protocol.GatewayReport;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.SuspectTask;
 import java.util.ArrayDeque;
@@ -26,6 +27,10 @@ final class ProposalQueue {
   private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
   private static final int MAX_IN_FLIGHT_ENTRY_COUNT = 64;
   private static final int MAX_SUSPECTS_PER_ENTRY = 64;
+
+  /** Changes nothing. */
+  private static final Command EMPTY_REPORT =
+      Command.newBuilder().setGatewayReport(GatewayReport.getDefaultInstance()).build();
 
   private record Proposal(Command command, Consumer<CommandResult> callback) {}
 
@@ -60,6 +65,11 @@ final class ProposalQueue {
   void addCommand(Command command, Consumer<CommandResult> callback) {
     queued.add(new Proposal(command, callback));
     queuedBytes += command.getSerializedSize();
+  }
+
+  /** Runs {@code callback} after those of all earlier commands. */
+  void addBarrier(Runnable callback) {
+    addCommand(EMPTY_REPORT, result -> callback.run());
   }
 
   /** Queues {@code suspect} in place of any queued record of the same task. */
@@ -98,6 +108,10 @@ final class ProposalQueue {
     return Stream.concat(inFlight.stream(), queued.stream())
         .map(Proposal::command)
         .anyMatch(filter);
+  }
+
+  boolean hasQueuedCommands() {
+    return !queued.isEmpty();
   }
 
   boolean isIdle() {

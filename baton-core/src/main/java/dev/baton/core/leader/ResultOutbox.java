@@ -22,7 +22,10 @@ public final class ResultOutbox {
   private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
   private static final long CONFIRMATION_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final int TARGET_REPORT_BYTES = 1 << 20;
-  private static final int MAX_IN_FLIGHT_REPORT_COUNT = 4;
+  private static final int MAX_IN_FLIGHT_BYTES = 4 * TARGET_REPORT_BYTES;
+
+  /** Admits 32 reports, which cover a handover and the first report's commit. */
+  private static final int MIN_REPORT_WEIGHT_BYTES = MAX_IN_FLIGHT_BYTES / 32;
 
   private final Deque<ReportAttempt> reports = new ArrayDeque<>();
 
@@ -32,8 +35,7 @@ public final class ResultOutbox {
   private final int shard;
   private final ShardEnvironment environment;
 
-  /** Counts only the reports that carry results. */
-  private int inFlightReportCount;
+  private long inFlightBytes;
 
   private long lastReportNanos;
 
@@ -53,7 +55,7 @@ public final class ResultOutbox {
     long nowNanos = environment.monotonicClock().getNanos();
     // Confirmations continue while slow commits hold up the results. The router's timeout bounds
     // them.
-    boolean sendsResults = !reports.isEmpty() && inFlightReportCount < MAX_IN_FLIGHT_REPORT_COUNT;
+    boolean sendsResults = !reports.isEmpty() && inFlightBytes < MAX_IN_FLIGHT_BYTES;
     boolean isDue =
         sendsResults
             ? nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS
@@ -63,7 +65,6 @@ public final class ResultOutbox {
       return;
     }
     lastReportNanos = nowNanos;
-    inFlightReportCount += sendsResults ? 1 : 0;
     GatewayReport.Builder builder =
         GatewayReport.newBuilder().addAllOpenTerms(openTerms.elementSet());
     int sizeBytes = 0;
@@ -73,6 +74,7 @@ public final class ResultOutbox {
       sizeBytes += attempt.getSerializedSize();
     }
     GatewayReport report = builder.build();
+    inFlightBytes += getWeightBytes(report);
     environment
         .router()
         .submitCommand(
@@ -104,8 +106,14 @@ public final class ResultOutbox {
     reports.add(report);
   }
 
+  private static int getWeightBytes(GatewayReport report) {
+    return report.getAttemptsCount() == 0
+        ? 0
+        : Math.max(report.getSerializedSize(), MIN_REPORT_WEIGHT_BYTES);
+  }
+
   private void completeReport(GatewayReport report, CommandResult result) {
-    inFlightReportCount -= report.getAttemptsCount() > 0 ? 1 : 0;
+    inFlightBytes -= getWeightBytes(report);
     if (CommandResults.isOk(result)) {
       report.getAttemptsList().forEach(attempt -> closeCall(attempt, /* isSaved= */ true));
     } else {

@@ -26,6 +26,7 @@ public final class SendLease {
   private final long earlierLeasesDeadlineNanos;
   private long proposedDeadlineNanos;
   private long commitLatencyNanos;
+  private boolean areGrantsStopped;
   private volatile long deadlineNanos;
   private volatile boolean isReleased;
   private volatile boolean isRenewalRequested;
@@ -75,6 +76,15 @@ public final class SendLease {
     commitLatencyNanos = nowNanos - proposedAtNanos;
     deadlineNanos = proposedAtNanos + computeDurationNanos(extensionMillis);
     isRenewalRequested = false;
+  }
+
+  /** Announces the release, which a permit that is proposed from now on would not precede. */
+  void stopGrants() {
+    areGrantsStopped = true;
+  }
+
+  boolean areGrantsStopped() {
+    return areGrantsStopped;
   }
 
   /** Ends the lease for the rest of the term. */

@@ -18,9 +18,9 @@ import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
-import dev.baton.protocol.ReleaseSendLease;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepKind;
+import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskUpdate;
 import java.util.function.Consumer;
@@ -44,6 +44,8 @@ public final class ShardLeader implements ApplyObserver {
   private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
   private final InFlightValidator inFlightCalls;
+
+  private @Nullable Handover handover;
 
   /** The state does not show yet which calls and timers to hold. */
   private boolean isDataLossUnapplied;
@@ -138,7 +140,9 @@ public final class ShardLeader implements ApplyObserver {
   }
 
   public void submitUpdate(WorkerSession session, TaskUpdate update) {
-    if (!context.lease().isReleased()) {
+    // The term would end before the worker has used a local permit.
+    if (!context.lease().isReleased()
+        && (handover == null || !StepRules.requestsLocalPermit(update))) {
       timers.proposeOverdueTimeout(update.getExecution().getTaskId());
       updates.proposeUpdate(session, update);
     }
@@ -186,6 +190,8 @@ public final class ShardLeader implements ApplyObserver {
       dispatcher.proposeRevocation(command.getTerminateTask().getTaskId(), command, callback);
     } else if (command.getSetProviderPaused().getPaused()) {
       dispatcher.proposePause(command, callback);
+    } else if (command.hasGatewayReport()) {
+      dispatcher.proposeGatewayReport(command, callback);
     } else if (changesVersion) {
       assigner.proposeVersionChange(command, callback);
     } else {
@@ -199,7 +205,7 @@ public final class ShardLeader implements ApplyObserver {
     proposals.raiseEntryFormat(context.environment().peers().getCommonEntryFormat());
     if (!context.lease().isReleased() && !isDataLossUnapplied) {
       inheritedPermits.proposeExpiries(reconciliation::scheduleUnsentCalls);
-      if (mayChangeEpochs()) {
+      if (handover == null && mayChangeEpochs()) {
         assigner.proposeTransfers();
         reconciliation.startDueActions();
         resumer.proposeRetries();
@@ -209,26 +215,23 @@ public final class ShardLeader implements ApplyObserver {
         proposals.proposeEntry(context.getNanos());
       }
     }
+    if (handover != null) {
+      handover.releaseLeaseIfDue();
+    }
     proposals.proposeQueuedCommands(context.getNanos());
+    if (handover != null) {
+      handover.finishIfProposed();
+    }
   }
 
   /** See {@link dev.baton.core.Shard#prepareHandover}. */
   public boolean prepareHandover(Runnable onPrepared) {
-    if (context.lease().isReleased() || !mayChangeEpochs()) {
+    if (handover != null || !mayChangeEpochs()) {
       return false;
     }
     // The successor would wait for a failed leader to confirm its permits.
     inheritedPermits.proposeExpiries(reconciliation::scheduleUnsentCalls);
-    context.lease().release();
-    context
-        .proposals()
-        .addCommand(
-            Command.newBuilder().setReleaseSendLease(ReleaseSendLease.getDefaultInstance()).build(),
-            result -> {
-              if (CommandResults.isOk(result)) {
-                onPrepared.run();
-              }
-            });
+    handover = new Handover(context, dispatcher, onPrepared);
     return true;
   }
 

@@ -136,6 +136,7 @@ final class UpdateProposer {
     String provider = step.getRequest().getProvider();
     if (!OpenStep.isCallKind(step.getKind())
         || step.getLocal()
+        || context.lease().areGrantsStopped()
         || context.state().isProviderPaused(provider)) {
       return null;
     }

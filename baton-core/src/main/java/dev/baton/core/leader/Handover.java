@@ -1,0 +1,67 @@
+package dev.baton.core.leader;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.protocol.Command;
+import dev.baton.protocol.ReleaseSendLease;
+
+/**
+ * Ends a term without leaving a granted permit unused, because the successor would need three more
+ * round trips to replace one. The leader stops proposing permits, sends the calls of the earlier
+ * ones, and then releases its lease. Until then it still saves results and intents, so that the
+ * successor can send those calls without a replay. See journal/handover.md.
+ */
+final class Handover {
+  /** A call that the gateway has not sent by then waits for a connection or a rate limit. */
+  private static final long SEND_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
+
+  private enum Phase {
+    COMMITTING_PERMITS,
+    SENDING_CALLS,
+    PROPOSING_RELEASE,
+    PREPARED
+  }
+
+  private final LeaderContext context;
+  private final CallDispatcher dispatcher;
+  private final Runnable onPrepared;
+  private Phase phase = Phase.COMMITTING_PERMITS;
+  private long sendDeadlineNanos;
+
+  Handover(LeaderContext context, CallDispatcher dispatcher, Runnable onPrepared) {
+    this.context = context;
+    this.dispatcher = dispatcher;
+    this.onPrepared = onPrepared;
+    context.lease().stopGrants();
+    context.proposals().addBarrier(this::startSending);
+  }
+
+  /** Must precede the proposal of the queued commands. */
+  void releaseLeaseIfDue() {
+    if (phase == Phase.SENDING_CALLS
+        && (context.getNanos() - sendDeadlineNanos >= 0 || !dispatcher.hasUnusedPermit())) {
+      phase = Phase.PROPOSING_RELEASE;
+      context.lease().release();
+      context
+          .proposals()
+          .addCommand(
+              Command.newBuilder()
+                  .setReleaseSendLease(ReleaseSendLease.getDefaultInstance())
+                  .build(),
+              result -> {});
+    }
+  }
+
+  /** The successor's election commits the release, so the transfer does not wait for that. */
+  void finishIfProposed() {
+    if (phase == Phase.PROPOSING_RELEASE && !context.proposals().hasQueuedCommands()) {
+      phase = Phase.PREPARED;
+      onPrepared.run();
+    }
+  }
+
+  private void startSending() {
+    phase = Phase.SENDING_CALLS;
+    sendDeadlineNanos = context.getNanos() + SEND_TIMEOUT_NANOS;
+  }
+}
