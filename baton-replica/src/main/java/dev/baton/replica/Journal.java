@@ -58,7 +58,8 @@ public final class Journal implements AutoCloseable {
   private static final int PROCESSORS_PER_UPLOAD = 8;
   // For each peer. About 200 MB/s, which bounds the processor time that the sender needs.
   private static final int MAX_LOG_COPY_COUNT = 3;
-  private static final int MAX_APPLIED_BACKLOG_COUNT = 3;
+  // Puts the threshold of a relocation above the log that is retained for a lagging replica.
+  private static final int CATCH_UP_RELOCATION_FACTOR = 3;
 
   @FunctionalInterface
   private interface FileTask {
@@ -83,9 +84,9 @@ public final class Journal implements AutoCloseable {
 
   private final Map<String, BacklogScheduler> copySchedulersByPeer = new ConcurrentHashMap<>();
 
+  // Each shard thread applies one backlog, and those threads have at most half of the cores.
   @VisibleForTesting
-  final BacklogScheduler applyScheduler =
-      new BacklogScheduler(MAX_APPLIED_BACKLOG_COUNT, System::nanoTime);
+  final BacklogScheduler applyScheduler = new BacklogScheduler(Integer.MAX_VALUE, System::nanoTime);
 
   @VisibleForTesting final PeriodicTasks storeMaintenance = new PeriodicTasks("store-maintenance");
 
@@ -376,7 +377,14 @@ public final class Journal implements AutoCloseable {
     // Deletion lags by one interval, so that a read of a just released entry still succeeds.
     sharedLog.deleteSegmentsBefore(deletablePosition);
     deletablePosition = sharedLog.getRetainedPosition();
-    new EntryRelocator(sharedLog, options.snapshotIntervalBytes()).relocateEntries();
+    // The entries that await their turn in a catch-up are released within seconds.
+    boolean isCatchingUp =
+        applyScheduler.isActive()
+            || copySchedulersByPeer.values().stream().anyMatch(BacklogScheduler::isActive);
+    new EntryRelocator(
+            sharedLog,
+            options.snapshotIntervalBytes() * (isCatchingUp ? CATCH_UP_RELOCATION_FACTOR : 1))
+        .relocateEntries();
   }
 
   @VisibleForTesting

@@ -32,15 +32,18 @@ public final class BacklogScheduler {
   private final MonotonicClock clock;
   // In order of the first request.
   private final Map<Candidate, Long> lastRequestNanos = new LinkedHashMap<>();
+  private long activeUntilNanos;
 
   public BacklogScheduler(int maxAdmittedCount, MonotonicClock clock) {
     this.maxAdmittedCount = maxAdmittedCount;
     this.clock = clock;
+    activeUntilNanos = clock.getNanos();
   }
 
   /** Records a request for {@code candidate}, and returns whether it is admitted. */
   public synchronized boolean requestAdmission(Candidate candidate) {
     long nowNanos = clock.getNanos();
+    activeUntilNanos = nowNanos + IDLE_TIMEOUT_NANOS;
     lastRequestNanos.put(candidate, nowNanos);
     lastRequestNanos.values().removeIf(nanos -> nowNanos - nanos > IDLE_TIMEOUT_NANOS);
     // One backlog saturates an executor.
@@ -50,6 +53,11 @@ public final class BacklogScheduler {
         .filter(other -> busyExecutors.add(other.shardExecutor()))
         .limit(maxAdmittedCount)
         .anyMatch(candidate::equals);
+  }
+
+  /** Returns whether a shard has requested admission recently, even if it has finished since. */
+  public synchronized boolean isActive() {
+    return clock.getNanos() - activeUntilNanos < 0;
   }
 
   public synchronized void removeCandidate(Candidate candidate) {

@@ -255,7 +255,16 @@ final class EntryApplier {
     }
   }
 
+  private boolean isQueueFilled() {
+    return queuedBytes > MAX_QUEUED_BYTES / 2;
+  }
+
   private void continueDelivery() {
+    deliverPendingEntries();
+    readEntriesIfDue();
+  }
+
+  private void deliverPendingEntries() {
     while (!pendingEntries.isEmpty() && (isUrgent || !isCatchingUp || enqueuedCount == 0)) {
       Entry entry = pendingEntries.remove();
       enqueuedIndex++;
@@ -264,7 +273,6 @@ final class EntryApplier {
       deliverEvent(() -> applyEntry(entry));
     }
     isCatchingUp &= enqueuedIndex < commitIndex;
-    readEntriesIfDue();
   }
 
   // Parses on the shard's executor, so that apply finds the objects in its processor's cache.
@@ -281,7 +289,11 @@ final class EntryApplier {
   private synchronized void releaseEntry(Entry entry) {
     enqueuedCount--;
     queuedBytes -= getWeightBytes(entry);
-    continueDelivery();
+    deliverPendingEntries();
+    // The periodic check renews the admission of a backlog.
+    if (!isQueueFilled()) {
+      readEntriesIfDue();
+    }
   }
 
   private void readEntriesIfDue() {
@@ -289,19 +301,18 @@ final class EntryApplier {
       return;
     }
     long firstIndex = getNextIndex();
-    boolean isQueueFilled = queuedBytes > MAX_QUEUED_BYTES / 2;
     // An admitted shard stays so until it has caught up, and can be handed over.
     boolean isBacklog =
         firstIndex < commitIndex
             && !isLeader
-            && (isCandidate || (!isQueueFilled && context.isBacklog(firstIndex, commitIndex)));
+            && (isCandidate || (!isQueueFilled() && context.isBacklog(firstIndex, commitIndex)));
     if (isCandidate && !isBacklog) {
       context.applyScheduler().removeCandidate(candidate);
     }
     isCandidate = isBacklog;
     if (firstIndex > commitIndex
         || (isBacklog && !context.applyScheduler().requestAdmission(candidate))
-        || isQueueFilled) {
+        || isQueueFilled()) {
       return;
     }
     long freeBytes = MAX_QUEUED_BYTES - queuedBytes;

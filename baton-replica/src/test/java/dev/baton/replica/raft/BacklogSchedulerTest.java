@@ -60,6 +60,18 @@ class BacklogSchedulerTest {
     assertThat(listAdmittedShards()).containsExactly(1, 2, 3);
   }
 
+  @Test
+  void staysActiveUntilTimeoutAfterLastRequest() {
+    assertThat(scheduler.isActive()).isFalse();
+
+    assertThat(scheduler.requestAdmission(candidates.getFirst())).isTrue();
+    scheduler.removeCandidate(candidates.getFirst());
+
+    assertThat(scheduler.isActive()).isTrue();
+    nowNanos.addAndGet(SECONDS.toNanos(2));
+    assertThat(scheduler.isActive()).isFalse();
+  }
+
   private List<Integer> listAdmittedShards() {
     return candidates.stream().filter(scheduler::requestAdmission).map(Candidate::shard).toList();
   }

@@ -78,8 +78,7 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   /** See {@link Journal#startReplica}. */
   public synchronized void startReplica(
       int index, VoterAssignment assignment, ReplicaDependencies dependencies) {
-    ShardThread thread =
-        threads.get(threadAssigner.assignShard(index, assignment.voterNames().getFirst()));
+    ShardThread thread = threads.get(threadAssigner.assignShard(index, assignment.voterNames()));
     var host =
         new ShardHost(
             index,

@@ -1,17 +1,19 @@
 package dev.baton.server.shard;
 
-import java.util.Collections;
+import com.google.common.collect.Iterables;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Selects the thread of each local replica. Shards with the same preferred leader are led and taken
- * over together, so each such set is spread over all threads. Methods are thread-safe.
+ * Selects the thread of each local replica. Shards with the same preferred leader are led together,
+ * and those that also have the same successor are taken over together, so each such set is spread
+ * over all threads. Methods are thread-safe.
  */
 final class ThreadAssigner {
-  private record Assignment(int threadIndex, String leaderName) {}
+  private record Assignment(int threadIndex, List<String> voterNames) {}
 
   private final Map<Integer, Assignment> assignmentsByShard = new HashMap<>();
   private final int threadCount;
@@ -20,30 +22,33 @@ final class ThreadAssigner {
     this.threadCount = threadCount;
   }
 
-  /** Returns the index of the thread. */
-  synchronized int assignShard(int shard, String preferredLeaderName) {
-    Assignment assignment =
+  /** Returns the index of the thread. {@code voterNames} are in the order of preferred leaders. */
+  synchronized int assignShard(int shard, List<String> voterNames) {
+    int threadIndex =
         IntStream.range(0, threadCount)
-            .mapToObj(threadIndex -> new Assignment(threadIndex, preferredLeaderName))
+            .boxed()
             .min(
-                Comparator.comparingInt(this::countEqualAssignments)
-                    .thenComparingLong(this::countShardsOfThread))
+                Comparator.comparingLong((Integer index) -> countShards(index, voterNames, 1))
+                    .thenComparingLong(index -> countShards(index, voterNames, 2))
+                    .thenComparingLong(index -> countShards(index, voterNames, 0)))
             .orElseThrow();
-    assignmentsByShard.put(shard, assignment);
-    return assignment.threadIndex();
+    assignmentsByShard.put(shard, new Assignment(threadIndex, voterNames));
+    return threadIndex;
   }
 
   synchronized void removeShard(int shard) {
     assignmentsByShard.remove(shard);
   }
 
-  private int countEqualAssignments(Assignment candidate) {
-    return Collections.frequency(assignmentsByShard.values(), candidate);
-  }
-
-  private long countShardsOfThread(Assignment candidate) {
+  /** Counts the thread's shards whose first {@code prefixLength} voters equal those given. */
+  private long countShards(int threadIndex, List<String> voterNames, int prefixLength) {
     return assignmentsByShard.values().stream()
-        .filter(assignment -> assignment.threadIndex() == candidate.threadIndex())
+        .filter(assignment -> assignment.threadIndex() == threadIndex)
+        .filter(
+            assignment ->
+                Iterables.elementsEqual(
+                    Iterables.limit(assignment.voterNames(), prefixLength),
+                    Iterables.limit(voterNames, prefixLength)))
         .count();
   }
 }

@@ -7,6 +7,8 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,9 +25,8 @@ class ThreadAssignerTest {
     Multiset<Integer> shardCounts = HashMultiset.create();
 
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      String leaderName = LEADER_NAMES.get(shard % LEADER_NAMES.size());
-      int threadIndex = assigner.assignShard(shard, leaderName);
-      threadsByLeader.put(leaderName, threadIndex);
+      int threadIndex = assigner.assignShard(shard, listVoterNames(shard));
+      threadsByLeader.put(listVoterNames(shard).getFirst(), threadIndex);
       shardCounts.add(threadIndex);
     }
 
@@ -34,5 +35,28 @@ class ThreadAssignerTest {
     assertThat(shardCounts.entrySet())
         .extracting(Multiset.Entry::getCount)
         .allSatisfy(count -> assertThat(count).isCloseTo(SHARD_COUNT / threadCount, within(1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 8})
+  void spreadsTheShardsThatOneSuccessorTakesOver(int threadCount) {
+    var assigner = new ThreadAssigner(threadCount);
+    SetMultimap<List<String>, Integer> threadsByVoters = HashMultimap.create();
+
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      threadsByVoters.put(
+          listVoterNames(shard), assigner.assignShard(shard, listVoterNames(shard)));
+    }
+
+    assertThat(threadsByVoters.asMap().values())
+        .allSatisfy(threads -> assertThat(threads).hasSize(Math.min(threadCount, 4)));
+  }
+
+  /** The shards of one leader alternate their successors. */
+  private static List<String> listVoterNames(int shard) {
+    var names = new ArrayList<>(LEADER_NAMES);
+    Collections.rotate(names, -shard);
+    Collections.rotate(names.subList(1, names.size()), shard / names.size());
+    return names;
   }
 }
