@@ -4,6 +4,8 @@ import static dev.baton.replica.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.raft.Message;
 import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.storage.store.UnreadableHistoryException;
 import java.io.IOException;
@@ -66,6 +68,42 @@ class HistoryBackfillTest extends ClusterTestBase {
         .untilAsserted(
             () ->
                 assertThat(cluster.getNode("c").countStoredEvents()).isEqualTo(expectedEventCount));
+  }
+
+  @Test
+  void copiesNoGivenUpEventBeyondAppliedIndexOfLaggingPeer() throws IOException {
+    cluster.cutPower(TestCluster.NODE_NAMES);
+    cluster.startAllNodes();
+    int nextInstance = awaitValues("c").size() + 1;
+    cluster.network.setMessageFilter(
+        (_, receiverName, body) -> !receiverName.equals("c") || body instanceof Message.RejoinBody);
+    cluster.crashNode("c");
+    cluster.startNode("c");
+    awaitCondition().until(() -> cluster.getNode("c").loadCount.get() > 0);
+    // A store keeps such an event if it is flushed between two saves of the state.
+    byte[] givenUpEvent = HistoryEvent.newBuilder().setTimeMillis(-1).build().toByteArray();
+    cluster
+        .getNode("c")
+        .getRocksStore()
+        .importEvents(nextInstance, 0, List.of(givenUpEvent), () -> true);
+    cluster.commitValues(TaskSequence.LIVE_TASK_COUNT + 10);
+    cluster.commitUntilLogIsTruncated(List.of("a", "b"));
+    cluster.crashNode("b");
+    cluster.restoreDisk("b");
+    var requestCount = new AtomicInteger();
+    cluster.network.setFilter(
+        (_, receiverName, _, serviceId) ->
+            serviceId != RpcMethod.READ_HISTORY.serviceId()
+                || cluster.getNode("b") == null
+                || cluster.getNode("b").isCopyingRecentHistories()
+                || (receiverName.equals("c") && requestCount.incrementAndGet() > 0));
+
+    cluster.startNode("b");
+    // More than the windows of the pass from the newest history to the oldest.
+    awaitCondition().until(() -> requestCount.get() >= 35 || cluster.hasCompleteHistory("b"));
+    cluster.network.clearFilter();
+
+    assertThat(awaitValues("b")).isEqualTo(awaitValues("a"));
   }
 
   @Test

@@ -7,7 +7,9 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.StateKeys;
+import dev.baton.raft.LineagePosition;
 import dev.baton.raft.LogPosition;
+import dev.baton.raft.LossTerms;
 import dev.baton.replica.format.CopiedHistory;
 import dev.baton.replica.format.HistoryReference;
 import dev.baton.replica.format.PositionResponse;
@@ -92,13 +94,20 @@ public final class CatchUpService {
     long sizeBytes = 0;
     // A view does not fill the block cache.
     try (StoreView view = storeDirectory.getStore().openView()) {
+      LineagePosition committed = LogRecords.decodePosition(request.getCommitted());
       // Task instances are used again after a loss.
       checkState(
           !StoreDescriptors.decodeDescriptor(view.findDescriptor())
               .getLineagePosition()
-              .conflictsWith(LogRecords.decodePosition(request.getCommitted())),
+              .conflictsWith(committed),
           "The store of node=%s has another lineage",
           context.nodeName());
+      checkState(
+          committed.lineage().lossTerms().equals(LossTerms.NONE)
+              || view.getAppliedIndex() >= request.getStoreIndex(),
+          "The store of node=%s has not reached index=%s",
+          context.nodeName(),
+          request.getStoreIndex());
       for (int index = 0;
           index < request.getHistoriesCount() && sizeBytes < MAX_RESPONSE_BYTES;
           index++) {

@@ -34,6 +34,10 @@ public final class HistoryBackfill {
   private final CatchUpClient client;
   private final HistoryCopier copier;
   private final StoreRepair repair;
+
+  /** Only entries up to this index have left a history incomplete. */
+  private final long storeIndex;
+
   private final Stopwatch sinceLastWarning = Stopwatch.createStarted();
 
   public HistoryBackfill(
@@ -43,6 +47,7 @@ public final class HistoryBackfill {
       BooleanSupplier stopped) {
     this.context = context;
     this.store = store;
+    storeIndex = context.log().findStoreIndex(store.getAppliedIndex());
     client = new CatchUpClient(context.channel(), stopped);
     copier = new HistoryCopier(context, client, downloadPermits);
     repair = new StoreRepair(context, store, client, copier);
@@ -174,6 +179,7 @@ public final class HistoryBackfill {
   private HistoryCopier.Request createRequest(HistoryCatalog.FinishedHistory history) {
     return new HistoryCopier.Request(
         new HistoryCopier.EventRange(history.instance(), 0, history.eventCount()),
+        storeIndex,
         (firstSequence, events) ->
             store.importEvents(
                 history.instance(),

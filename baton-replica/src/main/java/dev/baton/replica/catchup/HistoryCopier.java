@@ -40,7 +40,8 @@ final class HistoryCopier {
   /** The events of one task in [{@code firstSequence}, {@code endSequence}). */
   record EventRange(long instance, int firstSequence, int endSequence) {}
 
-  record Request(EventRange range, PageImporter importer) {}
+  /** {@code storeIndex} is at or after the entries that wrote the events of {@code range}. */
+  record Request(EventRange range, long storeIndex, PageImporter importer) {}
 
   private final ReplicaContext context;
   private final CatchUpClient client;
@@ -115,6 +116,7 @@ final class HistoryCopier {
             .setCommitted(LogRecords.encodePosition(context.getCommittedPosition()));
     for (Request request : requests) {
       EventRange range = request.range();
+      message.setStoreIndex(Math.max(message.getStoreIndex(), request.storeIndex()));
       message.addHistories(
           HistoryReference.newBuilder()
               .setInstance(range.instance())

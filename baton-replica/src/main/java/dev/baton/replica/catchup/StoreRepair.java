@@ -7,7 +7,10 @@ import dev.baton.replica.raft.ReplicaContext;
 import dev.baton.storage.store.DamagedChunk;
 import dev.baton.storage.store.RocksStateStore;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -29,6 +32,10 @@ public final class StoreRepair {
   private final RocksStateStore store;
   private final CatchUpClient client;
   private final HistoryCopier copier;
+
+  /** Each is fixed at the chunk's first request, so that a peer's store reaches it under load. */
+  private final Map<DamagedChunk, Long> storeIndexesByChunk = new HashMap<>();
+
   private long nextScrubNanos = System.nanoTime() + FIRST_SCRUB_DELAY.toNanos();
 
   StoreRepair(
@@ -57,6 +64,7 @@ public final class StoreRepair {
   void repairDamagedChunks() {
     store.searchDamagedFiles();
     List<DamagedChunk> chunks = store.listDamagedChunks();
+    storeIndexesByChunk.keySet().retainAll(Set.copyOf(chunks));
     if (!chunks.isEmpty()
         && copier.copyHistories(chunks.stream().map(this::createRequest).toList())
             == HistoryCopier.Result.COMPLETE) {
@@ -92,6 +100,9 @@ public final class StoreRepair {
     return new HistoryCopier.Request(
         new HistoryCopier.EventRange(
             chunk.getInstance(), chunk.getFirstSequence(), chunk.getEndSequence()),
+        storeIndexesByChunk.computeIfAbsent(
+            chunk,
+            _ -> context.log().findStoreIndex(context.getCommittedPosition().position().index())),
         (firstSequence, events) -> store.repairChunk(chunk, firstSequence, events));
   }
 }
