@@ -2,6 +2,7 @@ package dev.baton.simulation;
 
 import dev.baton.simulation.raft.Scheduler;
 import dev.baton.simulation.raft.ServerFaults;
+import dev.baton.simulation.raft.SimulatedDisk;
 import dev.baton.simulation.raft.SimulatedReplica;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,9 +17,12 @@ final class FaultInjector {
   /** The Raft servers also get faults of their own, which must leave time for the tasks. */
   private static final int RAFT_FAULT_GAP_FACTOR = 10;
 
+  private static final int SLOW_SYNC_MILLIS = 1_000;
+
   private enum Fault {
     ISOLATE_REGION,
     ISOLATE_REGION_AND_START_ELECTION,
+    ISOLATE_LEADER_AFTER_SLOW_COMMITS,
     CUT_ONE_WAY,
     KILL_SERVER,
     CUT_POWER,
@@ -65,6 +69,7 @@ final class FaultInjector {
         isolateRegion(machine.region, durationMillis);
         injectServerFault(ServerFaults.Fault.ELECTION, cluster.listVoters().get(peer), 0);
       }
+      case ISOLATE_LEADER_AFTER_SLOW_COMMITS -> isolateAfterSlowCommits(cluster.drawLeader());
       case CUT_ONE_WAY -> cluster.network.cutLink(machine.region, peer, durationMillis);
       case KILL_SERVER -> injectServerFault(ServerFaults.Fault.CRASH, machine, durationMillis);
       case CUT_POWER -> injectServerFault(ServerFaults.Fault.REBOOT, machine, durationMillis);
@@ -101,6 +106,27 @@ final class FaultInjector {
       case BECOME_WITNESS -> server.runOnReplica(replica -> replica.runInput(this::discardState));
       case SHIFT_WALL_CLOCK -> shiftWallClock(machine);
     }
+  }
+
+  /** The lease of {@code leader} then outlasts the election of its successor. */
+  private void isolateAfterSlowCommits(Machine leader) {
+    SimulatedDisk disk = leader.raftServer.disk;
+    disk.minSyncMillis += SLOW_SYNC_MILLIS;
+    disk.maxSyncMillis += SLOW_SYNC_MILLIS;
+    int slowMillis = scheduler.drawInt(3 * SLOW_SYNC_MILLIS, 5 * SLOW_SYNC_MILLIS);
+    // The permits of the last commits wait in the gateway until the successor has been elected.
+    scheduler.scheduleTask(
+        slowMillis - SLOW_SYNC_MILLIS,
+        () -> leader.getServer().gatewayThread.pause(SLOW_SYNC_MILLIS + 800));
+    scheduler.scheduleTask(
+        slowMillis,
+        () -> {
+          disk.minSyncMillis -= SLOW_SYNC_MILLIS;
+          disk.maxSyncMillis -= SLOW_SYNC_MILLIS;
+          isolateRegion(leader.region, 2_000);
+          // It would otherwise drop its permits when it steps down.
+          leader.getServer().thread.pause(2_000);
+        });
   }
 
   /** Without clock faults in all regions, one region's clock may be wrong by any amount. */

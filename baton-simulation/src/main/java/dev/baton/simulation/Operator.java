@@ -261,7 +261,9 @@ final class Operator {
     boolean isInTransit = provider.isInTransit(buildPath(effect));
     if (!cluster.isUpgraded()
         || (isInTransit
+            // Wall clocks that jump in two regions can end the delivery deadline early.
             && (provider.hasFrozenSenders()
+                || cluster.hasClockFaults
                 || TaskProgram.isOldTask(effect.getStep().getTaskId())))) {
       return;
     }
