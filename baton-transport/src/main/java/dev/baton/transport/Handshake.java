@@ -44,6 +44,12 @@ final class Handshake {
       return formatMismatch("target node", hello.getTargetName(), config.nodeName());
     }
     config.membershipHolder().offerMembership(hello.getMembership());
+    long clusterId = config.membershipHolder().getMembership().getClusterId();
+    long senderClusterId = hello.getMembership().getClusterId();
+    if (clusterId != 0 && senderClusterId != 0 && senderClusterId != clusterId) {
+      return formatMismatch(
+          "cluster_id", "%016x".formatted(senderClusterId), "%016x".formatted(clusterId));
+    }
     if (!peerNames.contains(hello.getSenderName())) {
       return formatMismatch(
           "sender node",

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.Membership;
 import dev.baton.protocol.PeerHello;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetSocketAddress;
@@ -53,6 +54,28 @@ class HandshakeTest {
 
     assertThat(channel.outboundMessages()).isEmpty();
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void refusesServerOfAnotherClusterWithTheSameName() {
+    var holder =
+        new MembershipHolder() {
+          @Override
+          public Membership getMembership() {
+            return Membership.newBuilder().setClusterId(1).build();
+          }
+
+          @Override
+          public void offerMembership(Membership membership) {}
+        };
+    var config = new TransportConfig("test", 4, "a", ADDRESS, null, holder);
+    PeerHello.Builder hello = createHello();
+    assertThat(Handshake.findMismatch(config, Set.of("b"), hello.build())).isNull();
+
+    hello.getMembershipBuilder().setClusterId(2);
+
+    assertThat(Handshake.findMismatch(config, Set.of("b"), hello.build()))
+        .isEqualTo("cluster_id=0000000000000002, expected 0000000000000001");
   }
 
   @Test
