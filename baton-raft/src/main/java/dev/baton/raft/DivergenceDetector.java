@@ -11,8 +11,8 @@ import java.util.TreeSet;
  *
  * <p>A conflict does not show which side is current: a restore can itself be undone, and several
  * disks can return together. So a replica yields only to a majority of the assigned voters that
- * have joined, agree with each other, and have a branch that it lacks. Without one, the conflict
- * lasts until an operator erases the disks of one side.
+ * have joined, agree with each other, and have committed a later branch than its own. Without one,
+ * the conflict lasts until an operator erases the disks of one side.
  */
 final class DivergenceDetector {
   private final ReplicaState state;
@@ -78,7 +78,7 @@ final class DivergenceDetector {
   }
 
   private boolean hasMajority(LineagePosition position) {
-    if (state.log.getLineage().descendsFrom(position.lineage())) {
+    if (position.getCommittedBranchMillis() <= state.log.getLineage().getLastBranchMillis()) {
       // This log has continued after a loss, and theirs is the one that was lost.
       return false;
     }

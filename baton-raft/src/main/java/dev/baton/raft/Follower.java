@@ -49,7 +49,7 @@ final class Follower implements Role {
       // A forwarded branch could return to a replica as often as a conflicting commit discards it.
       case Message.ForwardedEntries forwarded when lineage.equals(log.getLineage()) ->
           preVote.storeForwardedEntries(forwarded);
-      case Message.TimeoutNow() -> startElection();
+      case Message.TimeoutNow(long lastIndex) when matchIndex >= lastIndex -> startElection();
       default -> {} // A late response to an earlier role.
     }
   }

@@ -177,10 +177,11 @@ final class Leader implements Role {
       voterChange.advanceChange();
       transfer.startRequiredTransfer();
     }
-    boolean needsTick = transfer.poll() || state.reads.hasUnconfirmedReads();
+    boolean needsTick = state.reads.hasUnconfirmedReads();
     for (Replicator replicator : replicators.listReplicators()) {
       needsTick |= replicator.poll(readRounds.getRound());
     }
+    needsTick |= transfer.poll();
     // Check-quorum (section 6.2).
     boolean hasQuorum = log.getConfiguration().hasQuorum(replicators::isActive);
     sinceQuorumLoss.setRunning(!hasQuorum);

@@ -59,10 +59,10 @@ final class LeadershipTransfer {
         || !isEligible(target)
         || sinceStart.hasReached(2 * state.options.failureTimeoutMillis())) {
       targetName = null;
-    } else if (target.getMatchIndex() == state.log.getLastIndex()
+    } else if (target.hasSentAllEntries()
         && sinceRequest.isDue(state.options.retryIntervalMillis())) {
       sinceRequest.restart();
-      state.sendMessage(target.name, new Message.TimeoutNow());
+      state.sendMessage(target.name, new Message.TimeoutNow(state.log.getLastIndex()));
     }
     return true;
   }

@@ -20,11 +20,14 @@ public record Lineage(List<Branch> branches, LossTerms lossTerms) {
    * The entries from {@code firstIndex} until the next branch.
    *
    * @param id a random value
+   * @param creationMillis the leader's wall clock, but later than the previous branch. It decides
+   *     which of two conflicting logs is the current one.
    * @param inheritedTermStarts the first position of each term among the entries before {@code
    *     firstIndex} that the leader did not know as committed. The lost log may have committed
    *     others at those indexes.
    */
-  public record Branch(long id, long firstIndex, List<LogPosition> inheritedTermStarts) {
+  public record Branch(
+      long id, long creationMillis, long firstIndex, List<LogPosition> inheritedTermStarts) {
     public Branch {
       inheritedTermStarts = List.copyOf(inheritedTermStarts);
     }
@@ -75,8 +78,8 @@ public record Lineage(List<Branch> branches, LossTerms lossTerms) {
         lossTerms.mergeWith(newLossTerms));
   }
 
-  /** Returns whether this lineage has every branch of {@code other}. */
-  boolean descendsFrom(Lineage other) {
-    return branches.containsAll(other.branches);
+  /** Returns the creation time of the last branch, or 0. */
+  long getLastBranchMillis() {
+    return branches.isEmpty() ? 0 : branches.getLast().creationMillis();
   }
 }

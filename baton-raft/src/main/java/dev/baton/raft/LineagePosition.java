@@ -16,4 +16,15 @@ public record LineagePosition(Lineage lineage, LogPosition position) {
     return (position.index() >= other.position.index() && lineage.excludes(other))
         || (other.position.index() >= position.index() && other.lineage.excludes(this));
   }
+
+  /** Returns the creation time of the last branch that starts at or before this position, or 0. */
+  long getCommittedBranchMillis() {
+    for (int i = lineage.branches().size() - 1; i >= 0; i--) {
+      Lineage.Branch branch = lineage.branches().get(i);
+      if (branch.firstIndex() <= position.index()) {
+        return branch.creationMillis();
+      }
+    }
+    return 0;
+  }
 }

@@ -76,8 +76,11 @@ public record Message(int shard, long term, LineagePosition committed, Body body
     }
   }
 
-  /** Asks the target of a leadership transfer to campaign at once (section 3.10). */
-  public record TimeoutNow() implements Body {}
+  /**
+   * Asks the target of a leadership transfer to campaign at once (section 3.10), if it holds the
+   * leader's entries up to {@code lastIndex}. It follows those without waiting for their response.
+   */
+  public record TimeoutNow(long lastIndex) implements Body {}
 
   /** Asks the leader for an index that covers the sender's reads up to {@code readId}. */
   public record ReadRequest(long readId) implements Body {}

@@ -7,9 +7,11 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
   void dispatchMessage(String senderName, Message message) {
     Message.Body body = message.body();
     state.startCheck.recordMessage(senderName, message);
-    if (body instanceof Message.LineageQuery(long nonce)
-        && state.hasJoined()
-        && state.startCheck.mayAnswerQuery(message)) {
+    state.missedBranch.recordMessage(senderName, message);
+    if (state.role instanceof Leader && state.missedBranch.isMissing()) {
+      state.becomeFollower();
+    }
+    if (body instanceof Message.LineageQuery(long nonce) && state.hasJoined()) {
       state.sendMessage(senderName, new Message.LineageAnswer(nonce));
     }
     if (state.divergenceDetector.recordMessage(senderName, message)) {
@@ -19,7 +21,7 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
       dispatchRejoinMessage(senderName, message);
       return;
     }
-    if (!state.startCheck.admitsMessage(message)) {
+    if (state.startCheck.isPending() || !state.missedBranch.admitsMessage(message)) {
       refuseVote(senderName, message);
       return;
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
  * The replicas of one server. One thread owns it: it passes in any number of inputs, then calls
@@ -40,13 +41,15 @@ public final class RaftServer {
    * @param incarnation a random value from 0 to 2^62, drawn anew for each instance. Nonces count up
    *     from it, so that no reply to an earlier instance is accepted.
    * @param nowMillis the time on a monotonic clock
+   * @param wallClock returns milliseconds since the epoch. It only dates a {@link Lineage.Branch}.
    */
-  public RaftServer(String name, RaftOptions options, long incarnation, long nowMillis) {
+  public RaftServer(
+      String name, RaftOptions options, long incarnation, long nowMillis, LongSupplier wallClock) {
     checkArgument(
         incarnation >= 0 && incarnation <= MAX_INCARNATION,
         "incarnation=%s must be between 0 and 2^62",
         incarnation);
-    context = new ServerContext(name, options, incarnation, nowMillis);
+    context = new ServerContext(name, options, incarnation, nowMillis, wallClock);
     claims = new Envelope.Claims(context.generateId(), Map.of());
   }
 

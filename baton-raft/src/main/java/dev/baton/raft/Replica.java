@@ -164,7 +164,7 @@ public final class Replica {
         state.hasJoined(),
         state.hasState,
         state.role instanceof Rejoiner rejoiner && rejoiner.isAwaitingLossAcceptance(),
-        state.divergenceDetector.listConflictingNames(),
+        listConflictingNames(),
         state.getTerm(),
         state.role.getLeaderName(),
         state.log.getCommittedPosition(),
@@ -172,6 +172,13 @@ public final class Replica {
         state.log.getConfiguration(),
         state.log.getCachedBytes(),
         state.role instanceof Leader leader ? leader.listFollowers() : List.of());
+  }
+
+  private List<String> listConflictingNames() {
+    List<String> names = state.divergenceDetector.listConflictingNames();
+    return names.isEmpty() && state.hasJoined() && state.role.getLeaderName() == null
+        ? state.missedBranch.listOverdueHolderNames()
+        : names;
   }
 
   void receiveMessage(String senderName, Message message) {

@@ -20,6 +20,7 @@ final class ReplicaState {
   final EntryLoader loader;
   final PendingReads reads;
   final DivergenceDetector divergenceDetector;
+  final MissedBranch missedBranch;
   final StartCheck startCheck;
 
   /** Runs from the last time that this replica led, and its followers did not answer. */
@@ -65,6 +66,7 @@ final class ReplicaState {
     reads = new PendingReads(server, shard);
     sinceFailedLeadership = new Stopwatch(server);
     divergenceDetector = new DivergenceDetector(this);
+    missedBranch = new MissedBranch(this);
     if (hardState.commitIndex() > log.getLastIndex()) {
       // The caller has cut a damaged log. After an accepted loss, other entries get those indexes.
       saveHardState(hardState.withCommitIndex(log.getLastIndex()));
@@ -225,10 +227,7 @@ final class ReplicaState {
       WithheldMessage withheld = withheldMessages.removeFirst();
       server.getPeer(withheld.peerName()).enqueueMessage(withheld.message());
     }
-    boolean needsTick = startCheck.poll();
-    if (!startCheck.isPending()) {
-      needsTick |= pollRole();
-    }
+    boolean needsTick = startCheck.poll() || pollRole();
     needsTick |= divergenceDetector.poll();
     reportLeader();
     if (hasJoined()) {

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasState false for a witness
  * @param isAwaitingLossAcceptance a majority has lost records. See {@link Replica#acceptLoss}.
- * @param conflictingNames the peers whose committed entries conflict with this replica's. Without a
- *     majority on one side, that lasts until an operator erases the disks of the other.
+ * @param conflictingNames the peers whose committed entries conflict with this replica's, or have a
+ *     branch that it cannot obtain. Without a majority on one side, that lasts until an operator
+ *     erases the disks of the other.
  * @param committed the last committed entry
  * @param followers empty unless the replica leads
  */

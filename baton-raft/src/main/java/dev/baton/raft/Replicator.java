@@ -56,6 +56,10 @@ final class Replicator {
     return matchIndex;
   }
 
+  boolean hasSentAllEntries() {
+    return !isProbing && nextIndex > log.getLastIndex();
+  }
+
   long getConfirmedReadRound() {
     return confirmedReadRound;
   }

@@ -7,12 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 
 /** What the replicas of one server share: time, identifiers, peers and the next output. */
 final class ServerContext {
   final String name;
   final RaftOptions options;
   final long incarnation;
+  final LongSupplier wallClock;
 
   /** Seeded by the incarnation, so equal inputs give equal outputs. */
   final SplittableRandom random;
@@ -38,10 +40,12 @@ final class ServerContext {
   /** Runs while writes are unsynced, from the later of the first one and the last sync. */
   private final Stopwatch sinceSyncProgress = new Stopwatch(this);
 
-  ServerContext(String name, RaftOptions options, long incarnation, long nowMillis) {
+  ServerContext(
+      String name, RaftOptions options, long incarnation, long nowMillis, LongSupplier wallClock) {
     this.name = name;
     this.options = options;
     this.incarnation = incarnation;
+    this.wallClock = wallClock;
     random = new SplittableRandom(incarnation);
     this.monotonicMillis = nowMillis;
     this.lastId = incarnation;

@@ -19,7 +19,7 @@ class InputValidationTest {
     assertRejected(() -> leader.server.completeSync(1_000), "batchId=1000");
     assertRejected(() -> leader.server.tick(-1), "nowMillis=-1");
     assertRejected(() -> leader.server.removeReplica(1), "shard=1");
-    assertRejected(() -> leader.receiveMessage("a", 2, new Message.TimeoutNow()), "senderName=a");
+    assertRejected(() -> leader.receiveMessage("a", 2, new Message.TimeoutNow(0)), "senderName=a");
     assertRejected(
         () -> RaftOptions.DEFAULT.withFailureDetection(50, 50, 400), "suspicionTimeoutMillis=50");
     assertRejected(() -> RaftOptions.DEFAULT.withSizeLimits(0, 1, 1, 1), "maxMessageBytes=0");

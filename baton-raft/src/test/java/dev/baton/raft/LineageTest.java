@@ -12,7 +12,8 @@ class LineageTest {
 
   /** Its leader had inherited the entries 3 and 4 of term 2 without knowing them as committed. */
   private static final Lineage BRANCHED =
-      LINEAGE.withBranch(new Lineage.Branch(2, 5, List.of(new LogPosition(2, 3))), POSSIBLE_LOSS);
+      LINEAGE.withBranch(
+          new Lineage.Branch(2, 2_000, 5, List.of(new LogPosition(2, 3))), POSSIBLE_LOSS);
 
   private static final LineagePosition CURRENT = createPosition(BRANCHED, 3, 6);
 
@@ -126,13 +127,80 @@ class LineageTest {
   void yieldsToNoPeersThatConflictWithEachOther() {
     ScriptedReplica node = startWithLostEntries();
     long nonce = receiveConflicts(node, "b", "c");
-    Lineage otherLineage = LINEAGE.withBranch(new Lineage.Branch(3, 5, List.of()), POSSIBLE_LOSS);
+    Lineage otherLineage =
+        LINEAGE.withBranch(new Lineage.Branch(3, 3_000, 5, List.of()), POSSIBLE_LOSS);
     node.committedByPeer.put("c", createPosition(otherLineage, 3, 6));
 
     node.receiveMessage("b", 3, new Message.LineageAnswer(nonce));
     node.receiveMessage("c", 3, new Message.LineageAnswer(nonce));
 
     assertThat(node.listEvents(Event.ReplicaDiverged.class)).isEmpty();
+  }
+
+  @Test
+  void yieldsToNoMajorityWhoseBranchIsEarlier() {
+    var branched = new Configuration(VOTERS.voterNames()).withLineage(BRANCHED);
+    var node =
+        new ScriptedReplica(
+            RaftOptions.DEFAULT,
+            0,
+            ScriptedReplica.createStoredLog(branched, 3, 1, 1, 2, 2, 3, 3),
+            new Snapshot(CURRENT.position(), branched, 6));
+    Lineage lost = LINEAGE.withBranch(new Lineage.Branch(3, 1_500, 5, List.of()), POSSIBLE_LOSS);
+    for (String name : List.of("b", "c")) {
+      node.committedByPeer.put(name, createPosition(lost, 7, 9));
+      node.receiveMessage(name, 7, new Message.LineageQuery(0));
+    }
+    long nonce = node.takeMessages("b", Message.LineageQuery.class).getLast().nonce();
+
+    node.receiveMessage("b", 7, new Message.LineageAnswer(nonce));
+    node.receiveMessage("c", 7, new Message.LineageAnswer(nonce));
+
+    assertThat(node.listEvents(Event.ReplicaDiverged.class)).isEmpty();
+    assertThat(node.getStatus().conflictingNames()).containsExactly("b", "c");
+  }
+
+  @Test
+  void formsNoQuorumWithoutMissedBranchUntilItsHolderRejoinsWithoutIt() {
+    var node = ScriptedReplica.startLeader(RaftOptions.DEFAULT);
+    var voteRequest = new Message.VoteRequest(1, new LogPosition(2, 2));
+    node.committedByPeer.put("c", CURRENT);
+
+    node.receiveMessage("c", 1, new Message.LineageQuery(0));
+    assertThat(node.getStatus().leaderName()).isNull();
+    node.advanceTime(10_000, "b");
+    assertThat(node.getStatus().conflictingNames()).containsExactly("c");
+    node.receiveMessage("b", 3, voteRequest);
+    node.committedByPeer.put("c", LineagePosition.EMPTY);
+    node.receiveMessage("c", 0, new Message.PositionQuery(1));
+    node.receiveMessage("b", 3, voteRequest);
+    node.completeSync();
+
+    assertThat(node.takeMessages("b", Message.VoteResponse.class))
+        .extracting(Message.VoteResponse::isGranted)
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void waitsForSilentVoterOnlyForFailureTimeoutBesideActivePeer() {
+    var node = new ScriptedReplica(RaftOptions.DEFAULT, 0, StoredLog.EMPTY);
+    node.server.removeReplica(0);
+    node.server.addReplica(
+        0,
+        ScriptedReplica.createStoredLog(VOTERS, 1, 1),
+        Snapshot.EMPTY,
+        Assignment.createInitial(VOTERS.voterNames()),
+        0);
+    var voteRequest = new Message.VoteRequest(1, new LogPosition(1, 1));
+
+    node.receiveMessage("b", 2, voteRequest);
+    node.advanceTime(RaftOptions.DEFAULT.failureTimeoutMillis(), "b");
+    node.receiveMessage("b", 2, voteRequest);
+    node.completeSync();
+
+    assertThat(node.takeMessages("b", Message.VoteResponse.class))
+        .extracting(Message.VoteResponse::isGranted)
+        .containsExactly(false, true);
   }
 
   @Test

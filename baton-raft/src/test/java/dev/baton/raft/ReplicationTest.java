@@ -172,7 +172,7 @@ class ReplicationTest {
   }
 
   @Test
-  void transfersLeadershipOnceTargetIsCurrentAndResumesAfterTimeout() {
+  void transfersLeadershipBehindLastEntryAndResumesAfterTimeout() {
     leader.proposeEntries(1);
     assertThat(leader.replica.transferLeadership("d")).isEqualTo(RequestResult.TARGET_UNAVAILABLE);
     assertThat(leader.replica.transferLeadership("b")).isEqualTo(RequestResult.ACCEPTED);
@@ -181,14 +181,24 @@ class ReplicationTest {
     assertThat(leader.replica.proposeEntry(2, ScriptedReplica.DATA))
         .isEqualTo(RequestResult.TRANSFER_IN_PROGRESS);
     leader.flushOutput();
-    assertThat(leader.takeMessages("b", Message.TimeoutNow.class)).isEmpty();
-
-    leader.acknowledgeEntries(3, "b");
-    assertThat(leader.takeMessages("b", Message.TimeoutNow.class)).hasSize(1);
+    assertThat(leader.takeMessages("b", Message.TimeoutNow.class))
+        .containsExactly(new Message.TimeoutNow(3));
 
     leader.advanceTime(2 * RaftOptions.DEFAULT.failureTimeoutMillis(), "b", "c");
     assertThat(leader.replica.proposeEntry(2, ScriptedReplica.DATA))
         .isEqualTo(RequestResult.ACCEPTED);
+  }
+
+  @Test
+  void campaignsOnRequestOnlyWithLastEntryOfLeader() {
+    var node = ScriptedReplica.startFollower(1, 1);
+
+    node.receiveMessage("b", 1, new Message.TimeoutNow(2));
+    assertThat(node.takeMessages("b", Message.VoteRequest.class)).isEmpty();
+    node.receiveMessage("b", 1, ScriptedReplica.createAppend(new LogPosition(1, 1), 1, 1));
+    node.receiveMessage("b", 1, new Message.TimeoutNow(2));
+
+    assertThat(node.takeMessages("b", Message.VoteRequest.class)).hasSize(1);
   }
 
   @Test

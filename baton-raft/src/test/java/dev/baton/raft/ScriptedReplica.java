@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 /** The replica of shard 0 on server a. The test sends its peers' messages and ends its syncs. */
 final class ScriptedReplica {
   static final Lineage LINEAGE =
-      new Lineage(List.of(new Lineage.Branch(1, 1, List.of())), LossTerms.NONE);
+      new Lineage(List.of(new Lineage.Branch(1, 1_000, 1, List.of())), LossTerms.NONE);
   static final Configuration VOTERS =
       new Configuration(List.of("a", "b", "c")).withLineage(LINEAGE);
   static final Payload DATA = () -> 36;
@@ -36,7 +36,7 @@ final class ScriptedReplica {
   }
 
   ScriptedReplica(RaftOptions options, long incarnation, StoredLog storedLog, Snapshot store) {
-    server = new RaftServer("a", options, incarnation, 0);
+    server = new RaftServer("a", options, incarnation, 0, () -> 0);
     replica =
         server.addReplica(0, storedLog, store, Assignment.createInitial(VOTERS.voterNames()), 0);
     flushOutput();
@@ -118,7 +118,7 @@ final class ScriptedReplica {
 
   /** Makes it a candidate, and returns its campaign ID. */
   long startCampaign() {
-    receiveMessage("b", getStatus().term(), new Message.TimeoutNow());
+    receiveMessage("b", getStatus().term(), new Message.TimeoutNow(0));
     return takeMessages("b", Message.VoteRequest.class).getLast().campaignId();
   }
 

@@ -153,7 +153,7 @@ class VotingTest {
 
   @Test
   void repeatsFirstLostCampaignAtOnceAndLaterOnesAfterRandomBackoff() {
-    node.receiveMessage("b", 2, new Message.TimeoutNow());
+    node.receiveMessage("b", 2, new Message.TimeoutNow(0));
 
     assertThat(measureBackoffMillis()).isZero();
 
@@ -191,7 +191,7 @@ class VotingTest {
     var learner =
         new ScriptedReplica(RaftOptions.DEFAULT, 0, ScriptedReplica.createStoredLog(voters, 1, 1));
 
-    learner.receiveMessage("b", 1, new Message.TimeoutNow());
+    learner.receiveMessage("b", 1, new Message.TimeoutNow(0));
 
     assertThat(learner.getStatus().term()).isEqualTo(1);
   }

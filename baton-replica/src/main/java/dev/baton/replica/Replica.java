@@ -17,6 +17,12 @@ public interface Replica extends ReplicatedLog {
    */
   boolean hasState();
 
+  /**
+   * Returns the peers whose committed entries conflict with this replica's, while no leader shows
+   * which side holds the writes that were given up.
+   */
+  List<String> listConflictingNames();
+
   /** Returns whether the replica is so far behind its leader that a read would time out. */
   boolean hasBacklog();
 

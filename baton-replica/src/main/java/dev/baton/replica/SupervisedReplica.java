@@ -175,6 +175,13 @@ final class SupervisedReplica implements Replica, StateProgress {
   }
 
   @Override
+  public List<String> listConflictingNames() {
+    RaftNode node = runningNode;
+    ReplicaStatus status = node == null ? null : node.getStatus();
+    return status != null && mayHaveDiverged(status) ? status.conflictingNames() : List.of();
+  }
+
+  @Override
   public boolean hasBacklog() {
     return testNode(RaftNode::hasBacklog);
   }

@@ -221,6 +221,58 @@ class ReturnedDiskTest extends ClusterTestBase {
   }
 
   @Test
+  void retainsNewWritesIfTwoDisksWithEarlierBranchOfTheirOwnReturn() throws IOException {
+    List<String> lostNames = List.of("a", "b");
+    backUpAllDisks();
+    cluster.commitValues(5);
+    for (String name : lostNames) {
+      awaitValues(name);
+    }
+    for (String name : lostNames) {
+      cluster.crashNode(name);
+      Files.move(root.resolve(name + "-marker"), root.resolve(name + "-original-marker"));
+      Files.move(cluster.getDataDirectory(name), root.resolve(name + "-original"));
+    }
+    cluster.cutPower(List.of("c"));
+    for (String name : NODE_NAMES) {
+      cluster.restoreDisk(name);
+    }
+    cluster.startAllNodes();
+    cluster.commitValues(3);
+    List<Long> expectedValues = awaitValues("c");
+    cluster.cutPower(lostNames);
+    awaitCondition().until(() -> !cluster.hasLeader());
+
+    // They form a quorum before they can reach c, like two servers that have never stopped.
+    cluster.network.isolateNode("c");
+    for (String name : lostNames) {
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+      Files.move(root.resolve(name + "-original"), cluster.getDataDirectory(name));
+      Files.move(root.resolve(name + "-original-marker"), root.resolve(name + "-marker"));
+      cluster.startNode(name);
+    }
+    cluster.awaitLeader();
+    cluster.network.reconnectNode("c");
+    awaitCondition()
+        .until(
+            () ->
+                !cluster.hasLeader()
+                    && NODE_NAMES.stream()
+                        .noneMatch(name -> cluster.getNode(name).replica.hasState()));
+    cluster.crashNode("c");
+
+    awaitCondition().failFast(cluster::hasLeader).during(Duration.ofSeconds(5)).until(() -> true);
+    assertThat(cluster.getNode("a").replica.listConflictingNames()).containsExactly("c");
+    for (String name : lostNames) {
+      cluster.cutPower(List.of(name));
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+    }
+    cluster.startAllNodes();
+    acceptLossUntilLeaderIsElected(NODE_NAMES);
+    NODE_NAMES.forEach(name -> assertThat(awaitValues(name)).isEqualTo(expectedValues));
+  }
+
+  @Test
   void servesNothingFromDiskWithMarkerWhoseOnlyPeerHasMissedEveryNewWrite() throws IOException {
     backUpAllDisks();
     cluster.commitValues(1);

@@ -145,7 +145,8 @@ public final class EnvelopeCodec {
               .setGranted(isGranted)
               .setLossTerms(encodeLossTerms(lossTerms))
               .setPosition(encodePosition(lastPosition));
-      case Message.TimeoutNow() -> message.setType(RaftMessage.Type.TIMEOUT_NOW);
+      case Message.TimeoutNow(long lastIndex) ->
+          message.setType(RaftMessage.Type.TIMEOUT_NOW).setId(lastIndex);
       case Message.ReadRequest(long id) -> message.setType(RaftMessage.Type.READ_REQUEST).setId(id);
       case Message.ReadResponse(long id, long readIndex) ->
           message.setType(RaftMessage.Type.READ_RESPONSE).setId(id).setReadIndex(readIndex);
@@ -220,7 +221,7 @@ public final class EnvelopeCodec {
       case VOTE_RESPONSE ->
           new Message.VoteResponse(
               id, message.getGranted(), position, decodeLossTerms(message.getLossTerms()));
-      case TIMEOUT_NOW -> new Message.TimeoutNow();
+      case TIMEOUT_NOW -> new Message.TimeoutNow(id);
       case READ_REQUEST -> new Message.ReadRequest(id);
       case READ_RESPONSE -> new Message.ReadResponse(id, message.getReadIndex());
       case LINEAGE_QUERY -> new Message.LineageQuery(id);

@@ -34,7 +34,10 @@ public final class EnvelopeSender {
     for (Message message : envelope.messages()) {
       switch (message.body()) {
         // A probe that overtook the entries before it would make the leader send them again.
-        case Message.Append _, Message.InstallSnapshot _, Message.ForwardedEntries _ ->
+        case Message.Append _,
+            Message.InstallSnapshot _,
+            Message.ForwardedEntries _,
+            Message.TimeoutNow _ ->
             messagesByOrderingKey
                 .computeIfAbsent(
                     message.shard() % PeerTransport.ORDERING_KEY_COUNT, _ -> new ArrayList<>())

@@ -300,6 +300,11 @@ public final class RaftLoop implements Executor, Closeable {
   }
 
   private static RaftServer createServer(String nodeName) {
-    return new RaftServer(nodeName, OPTIONS, new SecureRandom().nextLong(1L << 62), getNowMillis());
+    return new RaftServer(
+        nodeName,
+        OPTIONS,
+        new SecureRandom().nextLong(1L << 62),
+        getNowMillis(),
+        System::currentTimeMillis);
   }
 }

@@ -24,7 +24,7 @@ class EnvelopeCodecTest {
   private static final LogPosition HINT = new LogPosition(2, 30);
   private static final LossTerms LOSS_TERMS = new LossTerms(1, 2, 3);
   private static final Lineage LINEAGE =
-      new Lineage(List.of(new Lineage.Branch(-4, 31, List.of(HINT))), LOSS_TERMS);
+      new Lineage(List.of(new Lineage.Branch(-4, 7_000, 31, List.of(HINT))), LOSS_TERMS);
   private static final LineagePosition COMMITTED =
       new LineagePosition(LINEAGE, new LogPosition(3, 35));
   private static final Configuration VOTERS =
@@ -45,7 +45,7 @@ class EnvelopeCodecTest {
             new Message.ForwardedEntries(POSITION, createEntries("second"), 5),
             new Message.VoteRequest(5, POSITION),
             new Message.VoteResponse(5, true, POSITION, LOSS_TERMS),
-            new Message.TimeoutNow(),
+            new Message.TimeoutNow(9),
             new Message.ReadRequest(5),
             new Message.ReadResponse(5, 6),
             new Message.LineageQuery(5),

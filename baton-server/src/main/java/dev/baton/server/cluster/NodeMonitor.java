@@ -227,6 +227,13 @@ public final class NodeMonitor implements ClusterMonitor {
       return "The server reaches no majority of shard=" + shard + ".";
     }
     ShardHost host = localShards.findHost(shard);
+    List<String> conflictingNames =
+        host == null ? List.of() : host.getReplica().listConflictingNames();
+    if (!conflictingNames.isEmpty()) {
+      catchUpReads.remove(shard);
+      return "The lineage of shard=%d conflicts with that of nodes=%s, so one side holds writes that were given up. See docs/runbook.md."
+          .formatted(shard, conflictingNames);
+    }
     if (host == null || !host.getReplica().hasJoined()) {
       catchUpReads.remove(shard);
       return "The replica of shard=" + shard + " is rejoining, which needs both other replicas.";

@@ -181,7 +181,7 @@ class MovePlannerTest {
         if (assignment.getReplicaNames(0).equals(assignment.getMove().getSourceName())) {
           handoverCount += 2;
         }
-        var lineage = new Lineage(List.of(new Lineage.Branch(5, 1, List.of())), LossTerms.NONE);
+        var lineage = new Lineage(List.of(new Lineage.Branch(5, 1, 1, List.of())), LossTerms.NONE);
         var position = new LineagePosition(lineage, new LogPosition(7, ++moveCount));
         movePositionsByShard.put(shard, position);
         membership = MovePlanner.completeMove(membership, shard, position);

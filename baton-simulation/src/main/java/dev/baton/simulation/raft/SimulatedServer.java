@@ -30,6 +30,9 @@ public final class SimulatedServer {
   /** The rate of the monotonic clock. It must not change once the process has started. */
   public long nanosPerMillisecond = MILLISECONDS.toNanos(1);
 
+  /** Envelopes with a snapshot are lost, so that the server keeps the only surviving state. */
+  boolean dropsSnapshots;
+
   private final SimulatedCluster cluster;
   private final List<Runnable> pausedInputs = new ArrayList<>();
   private @Nullable RaftServer raft;
@@ -93,7 +96,13 @@ public final class SimulatedServer {
   public void startProcess() {
     if (raft == null) {
       cluster.trace(this, "start");
-      raft = new RaftServer(name, cluster.options, cluster.random.nextLong(1L << 62), readClock());
+      raft =
+          new RaftServer(
+              name,
+              cluster.options,
+              cluster.random.nextLong(1L << 62),
+              readClock(),
+              cluster.scheduler::getNowMillis);
       cluster.startObserver.accept(this);
       for (int shard = 0; shard < replicas.length; shard++) {
         startReplicaIfAssigned(shard);
@@ -146,6 +155,11 @@ public final class SimulatedServer {
   }
 
   void receiveEnvelope(Envelope envelope) {
+    if (dropsSnapshots
+        && envelope.messages().stream()
+            .anyMatch(message -> message.body() instanceof Message.InstallSnapshot)) {
+      return;
+    }
     runInput(
         () -> {
           for (Message message : envelope.messages()) {

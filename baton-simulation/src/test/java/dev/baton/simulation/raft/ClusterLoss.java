@@ -1,6 +1,8 @@
 package dev.baton.simulation.raft;
 
 import dev.baton.raft.Configuration;
+import dev.baton.raft.Lineage;
+import dev.baton.raft.LossTerms;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -45,6 +47,11 @@ final class ClusterLoss {
 
   private final long[] conflictMillis;
 
+  /** The operator erases none of these, which are current while the others have lost disks. */
+  private final List<SimulatedServer> currentServers = new ArrayList<>();
+
+  private boolean isOperatorPaused;
+
   ClusterLoss(SimulatedCluster cluster) {
     this.cluster = cluster;
     random = cluster.random;
@@ -85,6 +92,8 @@ final class ClusterLoss {
         server.crashProcess();
       } else {
         server.setPaused(true);
+        server.dropsSnapshots = true;
+        survivorRepairs.add(() -> server.dropsSnapshots = false);
         survivorRepairs.add(cluster.network.isolateServer(server));
         survivorRepairs.add(() -> server.setPaused(false));
       }
@@ -110,8 +119,68 @@ final class ClusterLoss {
     }
     survivorRepairs.forEach(Runnable::run);
     survivorRepairs.clear();
+    currentServers.clear();
     survivors.clear();
     backupsByName.clear();
+  }
+
+  /** Returns whether each shard has the same voters as before the last loss, on intact disks. */
+  boolean canReturnMajority() {
+    return cluster.servers.size() == getVoterNames(0).size()
+        && cluster.servers.stream().allMatch(this::isComplete)
+        && cluster.servers.stream()
+            .flatMap(server -> server.disk.lostCopies.getLast().images().stream())
+            .allMatch(ClusterLoss::isComplete);
+  }
+
+  /**
+   * Gives a majority the disks from before the last loss, with their markers. Every voter must have
+   * the committed entries, and the next log must start with them.
+   */
+  void returnMajority(Workload workload) {
+    var servers = new ArrayList<>(cluster.servers);
+    Collections.shuffle(servers, random);
+    List<SimulatedServer> returnedServers = servers.subList(0, servers.size() / 2 + 1);
+    currentServers.addAll(servers.subList(returnedServers.size(), servers.size()));
+    cluster.trace("loss", "returns " + returnedServers.stream().map(each -> each.name).toList());
+    isOperatorPaused = true;
+    returnedServers.forEach(SimulatedServer::crashProcess);
+    cluster.scheduler.runFor(2L * SimulatedNetwork.MAX_LONG_DELAY_MILLIS);
+    for (int shard = 0; shard < cluster.shardCount; shard++) {
+      AppliedEntries entries = cluster.checkers.get(shard).getCommittedEntries();
+      cluster.recordLoss(shard, new ShardChecker.Loss(entries, false, false));
+    }
+    for (SimulatedServer server : returnedServers) {
+      DiskCopy copy = server.disk.lostCopies.getLast();
+      server.disk.installCopies(copy, copy, /* isDetected= */ false);
+      server.disk.setMarkers(_ -> true);
+    }
+    // With a branch of their own, they would be the later log.
+    boolean haveNeverStopped =
+        random.nextBoolean()
+            && returnedServers.stream()
+                .flatMap(server -> Stream.of(server.disk.images))
+                .noneMatch(ClusterLoss::awaitsBranch);
+    Runnable repair = cluster.network.partitionServers(currentServers);
+    startServers();
+    if (haveNeverStopped) {
+      // They elect a leader. Nothing can stop its commits before it hears from a current server.
+      cluster.scheduler.runFor(cluster.options.replicaTimeoutMillis() + 1_000);
+      repair.run();
+      cluster.scheduler.runFor(1_000);
+    } else {
+      cluster.scheduler.scheduleTask(random.nextInt(2_000), repair);
+    }
+    workload.setStopped(false);
+    cluster.scheduler.runFor(cluster.options.replicaTimeoutMillis());
+    // A disk without a conflict passes as a lagging one, and needs its leader until it is current.
+    if (random.nextBoolean()
+        && streamShards().allMatch(shard -> cluster.findLeader(shard) == null)) {
+      currentServers.forEach(SimulatedServer::crashProcess);
+      cluster.scheduler.runFor(cluster.options.replicaTimeoutMillis() + 1_000);
+      currentServers.forEach(SimulatedServer::startProcess);
+    }
+    isOperatorPaused = false;
   }
 
   /** The backup may be from before an earlier loss, or from the entries that it gave up. */
@@ -247,7 +316,7 @@ final class ClusterLoss {
 
   /** Accepts each loss, and ends the conflicts of a recovery that have no majority on one side. */
   private void runOperator() {
-    if (!cluster.checkers.getFirst().hasHadLoss()) {
+    if (!cluster.checkers.getFirst().hasHadLoss() || isOperatorPaused) {
       return;
     }
     for (int shard = 0; shard < cluster.shardCount; shard++) {
@@ -274,6 +343,7 @@ final class ClusterLoss {
     ShardChecker checker = cluster.checkers.get(shard);
     return cluster.servers.stream()
         .filter(server -> server.isRunning() && server.replicas[shard] != null)
+        .filter(server -> !(checker.isRecovering() && currentServers.contains(server)))
         .filter(server -> !server.getStatus(shard).conflictingNames().isEmpty())
         .filter(
             server ->
@@ -358,6 +428,15 @@ final class ClusterLoss {
 
   private static boolean isComplete(@Nullable ShardImage image) {
     return image != null && image.hasState() && !image.hardState.hasLostRecords();
+  }
+
+  private static boolean awaitsBranch(ShardImage image) {
+    Lineage lineage = image.getConfiguration().lineage();
+    LossTerms saved = image.hardState.lossTerms();
+    return lineage.branches().isEmpty()
+        || saved.acceptedTerm() > lineage.lossTerms().acceptedTerm()
+        || saved.possibleTerm() > lineage.lossTerms().possibleTerm()
+        || saved.confirmedTerm() > lineage.lossTerms().confirmedTerm();
   }
 
   private Backup createBackup(SimulatedServer server) {

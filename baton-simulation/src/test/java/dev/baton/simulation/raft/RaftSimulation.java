@@ -45,9 +45,10 @@ public final class RaftSimulation {
       long moveCount,
       long diskLossCount,
       long clusterLossCount,
+      long majorityReturnCount,
       long erasureCount,
       long divergenceCount) {
-    static final Summary ZERO = new Summary(0, 0, 0, 0, 0, 0, 0, 0);
+    static final Summary ZERO = new Summary(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
     Summary add(Summary other) {
       return new Summary(
@@ -57,6 +58,7 @@ public final class RaftSimulation {
           moveCount + other.moveCount,
           diskLossCount + other.diskLossCount,
           clusterLossCount + other.clusterLossCount,
+          majorityReturnCount + other.majorityReturnCount,
           erasureCount + other.erasureCount,
           divergenceCount + other.divergenceCount);
     }
@@ -66,6 +68,7 @@ public final class RaftSimulation {
   private final SplittableRandom random;
   private final int sequenceIndex;
   private int clusterLossCount;
+  private int majorityReturnCount;
 
   private RaftSimulation(long seed) {
     sequenceIndex = Math.floorMod(seed, SEQUENCE_PERIOD);
@@ -191,6 +194,7 @@ public final class RaftSimulation {
         cluster.moves.finishedMoveCount,
         faults.diskLossCount,
         clusterLossCount,
+        majorityReturnCount,
         loss.erasureCount,
         cluster.divergenceCount);
   }
@@ -238,6 +242,16 @@ public final class RaftSimulation {
       awaitCommits("LossRecoveryLiveness");
       awaitIntactDisks(faults, workload);
     } while (random.nextInt(4) == 0);
+    if (loss.canReturnMajority()) {
+      workload.setStopped(true);
+      awaitCondition("CatchUpLiveness", this::areVotersCurrent);
+      loss.returnMajority(workload);
+      majorityReturnCount++;
+      awaitCommits("LossRecoveryLiveness");
+      var faults = new ServerFaults(cluster, /* gapFactor= */ 1);
+      faults.repairFaults();
+      awaitIntactDisks(faults, workload);
+    }
   }
 
   private void awaitIntactDisks(ServerFaults faults, Workload workload) {

@@ -49,7 +49,11 @@ public final class LogRecords {
             .setConfirmedDiskTerm(lineage.lossTerms().confirmedTerm());
     for (Lineage.Branch branch : lineage.branches()) {
       StoredLineage.Branch.Builder storedBranch =
-          stored.addBranchesBuilder().setId(branch.id()).setFirstIndex(branch.firstIndex());
+          stored
+              .addBranchesBuilder()
+              .setId(branch.id())
+              .setCreationMillis(branch.creationMillis())
+              .setFirstIndex(branch.firstIndex());
       for (LogPosition start : branch.inheritedTermStarts()) {
         storedBranch.addInheritedTermStartsBuilder().setTerm(start.term()).setIndex(start.index());
       }
@@ -69,6 +73,7 @@ public final class LogRecords {
   private static Lineage.Branch decodeBranch(StoredLineage.Branch branch) {
     return new Lineage.Branch(
         branch.getId(),
+        branch.getCreationMillis(),
         branch.getFirstIndex(),
         Lists.transform(
             branch.getInheritedTermStartsList(),

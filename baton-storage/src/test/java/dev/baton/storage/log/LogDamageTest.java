@@ -68,7 +68,8 @@ class LogDamageTest {
   void retainsEveryBranchOfLineageAfterItsEntriesAreReleased() throws IOException {
     List<Lineage.Branch> branches =
         LongStream.rangeClosed(1, 17)
-            .mapToObj(index -> new Lineage.Branch(-index, index, List.of(new LogPosition(1, 1))))
+            .mapToObj(
+                index -> new Lineage.Branch(-index, index, index, List.of(new LogPosition(1, 1))))
             .toList();
     var voters =
         new Configuration(List.of("a")).withLineage(new Lineage(branches, new LossTerms(1, 2, 3)));
