@@ -35,6 +35,7 @@ One byte was written on loopback to a socket that dropped its packets, and the s
 
 - A provider that leaves its receive buffer full for 10 s loses the connection, although `request_timeout` is longer.
 - If a connection is lost behind a TCP proxy after its second PING, and others work, it takes calls until one times out, at most 128 that cannot be resent. Before, that needed a full pool.
+  [An empty SETTINGS frame](T-provider-connection-limit.md) has since closed that gap.
 - Keep-alive ends a lost idle connection after 10 s, instead of 6 s on HTTP/2 and 12 s on HTTP/1.1.
 
 ## Tests

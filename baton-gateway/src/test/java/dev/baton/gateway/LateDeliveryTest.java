@@ -330,7 +330,7 @@ class LateDeliveryTest {
     }
   }
 
-  /** Behind a TCP proxy, nothing else shows the loss of a connection that has no PING left. */
+  /** Its abandoned streams would otherwise reach the server's limit. */
   @Test
   void retiresHttp2ConnectionThatIsSilentForTheRequestTimeout() {
     try (var provider = new StubProvider()) {

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -63,6 +64,19 @@ final class LossyRelay implements AutoCloseable {
     clients.stream()
         .filter(Channel::isOpen)
         .forEach(client -> client.config().setOption(IP_MINTTL, isEnabled ? 255 : 0));
+  }
+
+  /** Acknowledges and discards what clients send on the connections that are open. */
+  void stopForwarding() {
+    for (Channel client : clients) {
+      client
+          .pipeline()
+          .addFirst(
+              new SimpleChannelInboundHandler<Object>() {
+                @Override
+                protected void channelRead0(ChannelHandlerContext context, Object bytes) {}
+              });
+    }
   }
 
   @Override

@@ -10,9 +10,11 @@ import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
@@ -32,6 +34,7 @@ class NginxTest {
 
   @AutoClose final GatewayFixture fixture = new GatewayFixture();
   @AutoClose final StubProvider provider = new StubProvider();
+  private final Queue<String> attemptReasons = new ConcurrentLinkedQueue<>();
 
   @BeforeAll
   static void generateCertificates(@TempDir Path directory) throws Exception {
@@ -79,6 +82,9 @@ class NginxTest {
         .containsAll(succeededPaths);
     assertThat(getHeaderValues("X-Client-Protocol")).containsExactly(expectedProtocol);
     assertThat(getHeaderValues("X-Worker-Pid")).hasSizeGreaterThan(1);
+    if (httpVersion.equals("2")) {
+      assertThat(attemptReasons).contains("stream_refused");
+    }
   }
 
   /** By default nginx refuses the streams that follow a connection's 1,000th request. */
@@ -107,6 +113,7 @@ class NginxTest {
         || result.getStatus() == ATTEMPT_STATUS_NOT_APPLIED) {
       result = fixture.sendCall(path);
     }
+    attemptReasons.add(result.getReason());
     return result.getStatus();
   }
 

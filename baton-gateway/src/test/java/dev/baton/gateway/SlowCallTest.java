@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.core.port.ProviderCall;
 import dev.baton.gateway.config.ProviderConfig;
@@ -22,7 +23,9 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +37,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers close a connection that sends too many control frames, and with it the open calls. */
@@ -91,6 +95,38 @@ class SlowCallTest {
     assertThat(later.join().getReason()).isIn("", "request_timeout");
   }
 
+  /** Tomcat's initial allowance is ten control frames. */
+  @Test
+  void keepsConnectionsToTomcatJettyAndNginxThatGetAProbeAfterEachCall() throws Exception {
+    NginxProcess.assumeInstalled();
+    var certificate = TestCertificate.generateCertificate(directory, "probed", "ip:127.0.0.1");
+    String jettyUrl = servers.startJetty();
+    try (var nginx = new NginxProcess(directory, certificate, certificate, jettyUrl, "")) {
+      Map<String, String> settingsByServer =
+          Map.of(
+              "tomcat", "base_url: " + servers.startTomcat(directory),
+              "jetty", "base_url: " + jettyUrl,
+              "nginx",
+                  "base_url: " + nginx.getUrl() + "\n" + certificate.formatTlsSetting(certificate));
+      String commonSettings =
+          "\nhttp_version: '2'\nrequest_timeout: 10m\nconnect_timeout: 20s\nmax_connections_per_server: 1";
+      fixture.gateway.reloadProviders(
+          Map.copyOf(
+              Maps.transformValues(
+                  settingsByServer,
+                  settings -> GatewayFixture.parseConfig(settings + commonSettings))));
+      List<CompletableFuture<AttemptResult>> calls = new ArrayList<>();
+      for (int index = 0; index < 18; index++) {
+        settingsByServer.keySet().forEach(name -> calls.add(startWrittenCall(name)));
+        Thread.sleep(600);
+      }
+
+      servers.releaseReplies();
+
+      assertThat(calls).map(call -> call.join().getStatus()).containsOnly(ATTEMPT_STATUS_SUCCEEDED);
+    }
+  }
+
   /** With their default settings, gRPC servers close the connection at the third. */
   @Test
   void sendsAtMostTwoPingsOnConnectionWithoutReplies() throws InterruptedException {
@@ -137,6 +173,33 @@ class SlowCallTest {
 
       assertThat(fixture.sendCall("/later").getStatus())
           .isIn(ATTEMPT_STATUS_SUCCEEDED, ATTEMPT_STATUS_NOT_SENT);
+    }
+  }
+
+  /** The proxy acknowledges the packets, so the kernel does not notice the loss. */
+  @ParameterizedTest
+  @CsvSource({"1, 2", "4000, 2", "4000, 7"})
+  void writesNoCallToConnectionLostBehindProxyWithoutPingLeft(
+      int maxConnectionCount, int slowCallCount) throws Exception {
+    provider.setHandler(_ -> {});
+    try (var relay = new LossyRelay(provider.getPort())) {
+      fixture.configureProvider(
+          relay.getUrl(),
+          HTTP_2,
+          "request_timeout: 10m",
+          "max_connections_per_server: " + maxConnectionCount);
+      startSlowCalls(slowCallCount);
+      provider.setHandler(arrival -> arrival.sendReply(200, "{}"));
+
+      relay.stopForwarding();
+      var lost = fixture.startCall("/lost", VALID_PERMIT);
+      Thread.sleep(Duration.ofSeconds(3));
+
+      assertThat(fixture.startCall("/later", VALID_PERMIT))
+          .succeedsWithin(Duration.ofMinutes(1))
+          .extracting(AttemptResult::getStatus)
+          .isIn(ATTEMPT_STATUS_SUCCEEDED, ATTEMPT_STATUS_NOT_SENT);
+      assertThat(lost).succeedsWithin(Duration.ofMinutes(1));
     }
   }
 
@@ -238,6 +301,22 @@ class SlowCallTest {
         });
   }
 
+  /** Returns once the call has consumed its permit. */
+  private CompletableFuture<AttemptResult> startWrittenCall(String providerName) {
+    var call =
+        new ProviderCall(createPost("/slow", "{}").setProvider(providerName).build(), "key", 1, "");
+    var written = new CompletableFuture<Boolean>();
+    CompletableFuture<AttemptResult> result =
+        fixture.startCall(
+            call,
+            () -> {
+              written.complete(true);
+              return VALID_PERMIT.tryConsume();
+            });
+    waitUntil(written::isDone);
+    return result;
+  }
+
   /** Holds one call to each server on each HTTP version for 7 s. */
   private void assertSlowCallsSucceed(Map<String, String> settingsByServer)
       throws InterruptedException {
@@ -254,18 +333,7 @@ class SlowCallTest {
     fixture.gateway.reloadProviders(configs);
     Map<String, CompletableFuture<AttemptResult>> calls = new HashMap<>();
     for (String name : configs.keySet()) {
-      var call =
-          new ProviderCall(createPost("/slow", "{}").setProvider(name).build(), "key", 1, "");
-      var written = new CompletableFuture<Boolean>();
-      calls.put(
-          name,
-          fixture.startCall(
-              call,
-              () -> {
-                written.complete(true);
-                return VALID_PERMIT.tryConsume();
-              }));
-      waitUntil(written::isDone);
+      calls.put(name, startWrittenCall(name));
     }
 
     Thread.sleep(Duration.ofSeconds(7));

@@ -229,10 +229,23 @@ final class Http2Connection extends HttpConnection {
       abortConnection(CONNECTION_LOST);
     } else if (!hasExchanges() && codec.connection().numActiveStreams() > 0) {
       retireConnection(); // Closing it cancels the abandoned streams.
-    } else if (pings.tryStartPing(nowNanos)) {
-      var _ = codec.encoder().writePing(codecContext, false, nowNanos, channel.newPromise());
-      channel.flush();
+    } else {
+      sendProbeIfDue(nowNanos);
     }
+  }
+
+  private void sendProbeIfDue(long nowNanos) {
+    PingSchedule.Probe probe = pings.startProbeIfDue(nowNanos);
+    if (probe == PingSchedule.Probe.NONE) {
+      return;
+    }
+    var _ =
+        probe == PingSchedule.Probe.PING
+            ? codec.encoder().writePing(codecContext, false, nowNanos, channel.newPromise())
+            : codec
+                .encoder()
+                .writeSettings(codecContext, new Http2Settings(), channel.newPromise());
+    channel.flush();
   }
 
   /**
@@ -244,7 +257,9 @@ final class Http2Connection extends HttpConnection {
     boolean isReceiving = expired.hasStatus();
     abandonedEndStreamId = Math.max(abandonedEndStreamId, getRequestEndStreamId(streamId));
     // Without a read since the write, only closing the connection ends a retransmission.
-    if (nowNanos - lastReadAtNanos >= expired.getWaitNanos(nowNanos)) {
+    // Without a reply, no reset frees the abandoned streams, although the probes are answered.
+    if (Math.max(nowNanos - lastReadAtNanos, pings.getExhaustedNanos(nowNanos))
+        >= expired.getWaitNanos(nowNanos)) {
       retireConnection();
     }
     removeExchange(streamId, exchange -> exchange.abortReply(REQUEST_TIMEOUT));
