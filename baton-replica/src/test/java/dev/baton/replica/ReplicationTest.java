@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.protocol.LogEntry;
 import dev.baton.raft.Message;
+import dev.baton.replica.raft.EnvelopeSender;
 import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.testsupport.ExpectedFailure;
 import dev.baton.transport.Lane;
@@ -28,18 +29,19 @@ class ReplicationTest extends ClusterTestBase {
     TestNode follower = cluster.getNode(followerNames.getLast());
     int entryBytes = 1 << 20;
     int entryCount = 46;
+    // The follower notices the crash within 8 heartbeats, and then refuses no entry.
+    waitForHeartbeats(follower.name, 40);
     var applyPermit = new Semaphore(0);
     follower.shardExecutor.execute(applyPermit::acquireUninterruptibly);
     try {
-      cluster.commitValues(1, entryBytes);
       long receivedBytes = cluster.network.getReceivedRequestBytes(follower.name);
       for (int count = 0; count < entryCount; count++) {
         cluster.commitValues(1, entryBytes);
       }
+      waitForHeartbeats(follower.name, 45);
 
-      // It refuses an entry if it exceeds its log limit before it has noticed the crash.
-      assertThat(cluster.network.getReceivedRequestBytes(follower.name))
-          .isLessThan(receivedBytes + (entryCount + 2L) * entryBytes);
+      assertThat(cluster.network.getReceivedRequestBytes(follower.name) - receivedBytes)
+          .isStrictlyBetween((long) entryCount * entryBytes, (entryCount + 1L) * entryBytes);
     } finally {
       applyPermit.release();
     }
@@ -222,5 +224,19 @@ class ReplicationTest extends ClusterTestBase {
     cluster.crashNode(cluster.awaitLeader().name);
     cluster.commitValues(5);
     cluster.assertNoLossOnAnyNode();
+  }
+
+  private void waitForHeartbeats(String nodeName, int expectedCount) {
+    var heartbeatCount = new AtomicInteger();
+    cluster.network.setFilter(
+        (senderName, _, lane, serviceId) -> {
+          if (senderName.equals(nodeName)
+              && lane == Lane.CONTROL
+              && serviceId == EnvelopeSender.SERVICE_ID) {
+            heartbeatCount.incrementAndGet();
+          }
+          return true;
+        });
+    awaitCondition().until(() -> heartbeatCount.get() >= expectedCount);
   }
 }

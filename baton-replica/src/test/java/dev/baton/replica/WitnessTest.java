@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No checkpoint can be opened until a test clears the filter, as if the index were endless. */
 class WitnessTest extends ClusterTestBase {
@@ -80,7 +82,7 @@ class WitnessTest extends ClusterTestBase {
     restartWithEmptyDisk("c");
     cluster.assertNoLoss("b");
     cluster.crashNode("b");
-    commitAcrossSnapshots();
+    commitAcrossSnapshots(LONG_OUTAGE_VALUE_COUNT);
 
     // Only the log of c holds the entries that the store of b lacks.
     cluster.cutPower(List.of("a", "c"));
@@ -101,7 +103,7 @@ class WitnessTest extends ClusterTestBase {
     cluster.network.setFilter(
         (_, _, _, serviceId) -> serviceId != RpcMethod.READ_HISTORY.serviceId());
     awaitCondition().until(witness.replica::hasState);
-    commitAcrossSnapshots();
+    commitAcrossSnapshots(LONG_OUTAGE_VALUE_COUNT);
 
     cluster.crashNode("a");
     cluster.startNode("b");
@@ -183,27 +185,25 @@ class WitnessTest extends ClusterTestBase {
     assertNoLossAfterCopy();
   }
 
-  @Test
-  void keepsSourceOfMoveUntilStateIsCopied() throws IOException {
+  /** The source lacks every entry from its removal on, so the new voter must retain those. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsSourceOfMoveUntilStateIsCopied(boolean commitsDuringMove) throws IOException {
     String sourceName = cluster.getFollowerName();
-    // The new voter learns of no other store, and so retains the entries that the source lacks.
-    cluster.network.setFilter(
-        (senderName, _, _, serviceId) ->
-            serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId()
-                && !(senderName.equals("d") && serviceId == RpcMethod.GET_POSITION.serviceId()));
     cluster.startNode("d");
     awaitCondition()
         .untilAsserted(
             () ->
                 assertThatThrownBy(() -> cluster.tryReplaceVoter(sourceName, "d"))
                     .hasMessageContaining("node=d is still copying the state"));
+    if (commitsDuringMove) {
+      commitAcrossSnapshots(LONG_OUTAGE_VALUE_COUNT / 4);
+    }
 
     // The source is no longer a voter, but still serves its checkpoint.
     cluster.network.setFilter(
-        (senderName, receiverName, _, serviceId) ->
-            serviceId == RpcMethod.OPEN_CHECKPOINT.serviceId()
-                ? receiverName.equals(sourceName)
-                : !(senderName.equals("d") && serviceId == RpcMethod.GET_POSITION.serviceId()));
+        (_, receiverName, _, serviceId) ->
+            serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId() || receiverName.equals(sourceName));
     cluster.replaceVoter(sourceName, "d");
 
     assertThat(cluster.getNode("d").replica.hasState()).isTrue();
@@ -212,8 +212,8 @@ class WitnessTest extends ClusterTestBase {
   }
 
   /** Commits in steps, because a shard saves at most one snapshot in each maintenance interval. */
-  private void commitAcrossSnapshots() {
-    int expectedCount = cluster.getAcknowledgedCount() + LONG_OUTAGE_VALUE_COUNT;
+  private void commitAcrossSnapshots(int valueCount) {
+    int expectedCount = cluster.getAcknowledgedCount() + valueCount;
     awaitCondition()
         .pollInterval(Duration.ofMillis(100))
         .until(

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -84,6 +85,7 @@ public final class LogRetention {
       lastQueryPosition = policy.uncompressedPosition();
       lastQueryNanos = System.nanoTime();
       context.getPeerNames().forEach(this::queryPeer);
+      listMoveSources(localStateIndex).forEach(this::queryPeer);
     }
     return index;
   }
@@ -101,11 +103,7 @@ public final class LogRetention {
     var stateIndexes = new ArrayList<Long>();
     stateIndexes.add(localStateIndex);
     for (String peerName : context.getPeerNames()) {
-      // A peer that has never answered may need every entry that the log holds now.
-      PositionResponse answer =
-          answersByPeer.computeIfAbsent(
-              peerName,
-              _ -> PositionResponse.newBuilder().setLastLogIndex(log.getFirstIndex()).build());
+      PositionResponse answer = getAnswer(peerName);
       // An answer can outlast the lineage to which it belongs.
       stateIndexes.add(
           context.conflictsWithCommitted(LogRecords.decodePosition(answer.getCommitted()))
@@ -115,8 +113,34 @@ public final class LogRetention {
         index = Math.min(index, getMatchIndex(answer));
       }
     }
+    for (String sourceName : listMoveSources(localStateIndex)) {
+      PositionResponse answer = getAnswer(sourceName);
+      if (canCatchUpFromLog(answer.getLastLogIndex(), policy)) {
+        index = Math.min(index, answer.getCommitted().getIndex());
+      }
+    }
     return Math.min(
         index, Ordering.<Long>natural().greatestOf(stateIndexes, REQUIRED_STORE_COUNT).getLast());
+  }
+
+  /**
+   * Returns the former voters whose checkpoint a replica without a state may copy. Such a
+   * checkpoint ends before the voter's removal, and is of use only with the entries that follow it.
+   */
+  private List<String> listMoveSources(long localStateIndex) {
+    if (localStateIndex > 0) {
+      return List.of();
+    }
+    List<String> peerNames = context.getPeerNames();
+    return CopySources.listNodeNames(context).stream()
+        .filter(name -> !peerNames.contains(name))
+        .toList();
+  }
+
+  /** A node that has never answered may need every entry that the log holds now. */
+  private PositionResponse getAnswer(String nodeName) {
+    return answersByPeer.computeIfAbsent(
+        nodeName, _ -> PositionResponse.newBuilder().setLastLogIndex(log.getFirstIndex()).build());
   }
 
   private boolean canCatchUpFromLog(long lastPeerIndex, SnapshotPolicy policy) {
