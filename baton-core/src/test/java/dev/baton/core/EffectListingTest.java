@@ -1,6 +1,8 @@
 package dev.baton.core;
 
+import static dev.baton.core.RecordingGateway.DEDUPLICATING;
 import static dev.baton.core.RecordingGateway.PLAIN;
+import static dev.baton.core.RecordingGateway.QUERYABLE;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_ACCEPTED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
@@ -34,6 +36,7 @@ import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,9 +77,14 @@ final class EffectListingTest extends ShardFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"200, 1", "503, 0"})
-  void listsUnreadableSuccessAfterNotApplied(int statusCode, int expectedCount) {
-    RecordingGateway.Call call = startEffect(PLAIN);
+  @CsvSource({
+    PLAIN + ", 200, 1",
+    DEDUPLICATING + ", 200, 1",
+    QUERYABLE + ", 200, 1",
+    PLAIN + ", 503, 0"
+  })
+  void listsUnreadableSuccessAfterNotApplied(String provider, int statusCode, int expectedCount) {
+    RecordingGateway.Call call = startEffect(provider);
     resolveEffect(0, OUTCOME_NOT_APPLIED);
 
     call.callback()
@@ -87,7 +95,7 @@ final class EffectListingTest extends ShardFixture {
                 .build());
     settle();
 
-    assertThat(listEffects(true)).hasSize(expectedCount);
+    assertThat(listReasons(true)).isEqualTo(Collections.nCopies(expectedCount, "late_success"));
   }
 
   @Test

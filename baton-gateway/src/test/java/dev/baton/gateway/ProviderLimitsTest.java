@@ -7,6 +7,7 @@ import static dev.baton.gateway.GatewayFixture.waitUntil;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -195,6 +197,27 @@ class ProviderLimitsTest {
 
     assertThat(provider.arrivals).hasSize(maxConnectionCount + 1);
     assertThat(provider.countConnections()).isLessThanOrEqualTo(maxConnectionCount);
+  }
+
+  @Test
+  void limitsTheConnectionsOfConcurrentCallsAndStatusQueries() {
+    fixture.configureProvider(
+        provider.getUrl(),
+        "max_connections_per_server: 4",
+        "idle_timeout: 10m",
+        "status_query: {path: '/{key}'}");
+    var delayedExecutor = CompletableFuture.delayedExecutor(100, MILLISECONDS);
+    provider.setHandler(arrival -> delayedExecutor.execute(() -> arrival.sendReply(200, "{}")));
+
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int index = 0; index < 16; index++) {
+        executor.execute(() -> fixture.sendCall("/holds"));
+        executor.execute(() -> fixture.queryStatus(KEY));
+      }
+    }
+
+    assertThat(provider.arrivals).hasSize(32);
+    assertThat(provider.countConnections()).isBetween(2L, 4L);
   }
 
   @ParameterizedTest

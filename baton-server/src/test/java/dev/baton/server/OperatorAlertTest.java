@@ -4,6 +4,10 @@ import static dev.baton.server.InProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.FormatVersions;
+import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.BatonWorker;
 import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.TaskContext;
@@ -75,6 +79,25 @@ class OperatorAlertTest extends ServerTestBase {
 
     waitForSample("baton_tasks_without_worker 1.0");
     waitForText("/v1/tasks?without_worker=true", "\"id\":\"trip\"");
+  }
+
+  @Test
+  void showsTheReleaseOfEachServerAndWorker() {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              JsonNode status =
+                  JsonCodec.ENVELOPE.readTree(
+                      ByteString.copyFromUtf8(cluster.fetchPath("b1", "/v1/cluster").body()));
+              assertThat(status.path("nodes"))
+                  .hasSameSizeAs(NODE_NAMES)
+                  .map(node -> node.path("version").asText())
+                  .containsOnly(FormatVersions.RELEASE);
+              assertThat(status.path("workers"))
+                  .map(entry -> entry.path("version").asText())
+                  .containsOnly(FormatVersions.RELEASE);
+            });
   }
 
   @Test

@@ -324,6 +324,34 @@ class HistoryStoreTest {
     assertThat(failures).isEmpty();
   }
 
+  /** Reading a directory fails in the kernel, as it does on a disk that reports EIO. */
+  @Test
+  void repairsFileWhoseReadsFail() throws IOException {
+    openStore(new Disk());
+    writeTasks(0);
+    store.flush();
+    compressFiles();
+    writeTasks(1);
+    store.flush();
+    store.close();
+    Path file = HistoryFiles.getPath(directory, 1);
+    Files.delete(file);
+    Files.createDirectory(file);
+    openStore(new Disk());
+
+    assertThatThrownBy(() -> model.assertContents(store))
+        .isInstanceOf(UnreadableHistoryException.class)
+        .cause()
+        .isExactlyInstanceOf(IOException.class);
+    assertThat(store.listDamagedChunks()).isNotEmpty();
+    store.scrubBatch(Long.MAX_VALUE);
+    repairChunks();
+
+    assertThat(store.listDamagedChunks()).isEmpty();
+    model.assertContents(store);
+    assertThat(failures).isEmpty();
+  }
+
   @ParameterizedTest
   @EnumSource(Damage.class)
   void appendsReadableEventsIfNewestFileIsDamaged(Damage damage) throws Exception {
