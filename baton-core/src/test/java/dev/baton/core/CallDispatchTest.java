@@ -20,6 +20,7 @@ import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.SetProviderPaused;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.TaskNotification;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +41,10 @@ final class CallDispatchTest extends ShardFixture {
     executeCommand(forwardedCommands.getFirst().toBuilder());
 
     assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
-    assertThat(worker.notifications.getLast().hasCompleted()).isTrue();
+    assertThat(worker.notifications)
+        .extracting(TaskNotification::getKindCase)
+        .endsWith(
+            TaskNotification.KindCase.SPECULATIVE, TaskNotification.KindCase.CONFIRMED_STEP_INDEX);
   }
 
   @Test
