@@ -27,13 +27,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class SampleSender {
   /** Shared by all of the shard's workers, so the server's cost does not grow with their count. */
-  static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(30);
+  static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
   static final long REPLAY_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long MAX_WARM_UP_NANOS = SECONDS.toNanos(10);
 
   /** A shard with few tasks needs little warm-up. */
   static final int TASKS_PER_SAMPLE = 16;
+
+  /** The default 24 shards together exceed the optimizing compiler's threshold of 5,000 calls. */
+  private static final int MAX_SAMPLE_COUNT = 256;
 
   private static final int MAX_SAMPLE_BYTES = 256 << 10;
 
@@ -100,7 +103,8 @@ final class SampleSender {
     TaskTable tasks = state.getTasks();
     boolean isFinished =
         warmUp.openSample == null
-            ? warmUp.sampleCount >= tasks.getLiveTaskCount() / TASKS_PER_SAMPLE
+            ? warmUp.sampleCount
+                >= Math.min(tasks.getLiveTaskCount() / TASKS_PER_SAMPLE, MAX_SAMPLE_COUNT)
             : nowNanos - warmUp.sentAtNanos >= REPLAY_TIMEOUT_NANOS;
     if (isFinished || nowNanos - warmUp.startedAtNanos >= MAX_WARM_UP_NANOS) {
       discardSample(warmUp);
