@@ -95,7 +95,7 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
    * Throws as the constructor does. It loads TLS files and plug-ins, but connects to no provider.
    */
   public static void checkProviders(Map<String, ProviderConfig> configs) {
-    new HttpEffectGateway(configs, _ -> new CompletableFuture<>()).close();
+    new HttpEffectGateway(configs, (_, _) -> new CompletableFuture<>()).close();
   }
 
   /**
@@ -227,14 +227,14 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
     return Stream.concat(providers.values().stream(), removedProviders.stream());
   }
 
-  /** Makes this server the coordinator of the cluster-wide rate limits. */
-  public void startRateCoordination() {
-    rateLimits.startCoordination();
+  /** Makes this server one of the coordinators of the cluster-wide rate limits. */
+  public void startRateCoordination(int coordinatorIndex) {
+    rateLimits.startCoordination(coordinatorIndex);
   }
 
-  /** Must be called at most 500 ms after another server has become the coordinator. */
-  public void stopRateCoordination() {
-    rateLimits.stopCoordination();
+  /** Must be called at most 500 ms after another server has become that coordinator. */
+  public void stopRateCoordination(int coordinatorIndex) {
+    rateLimits.stopCoordination(coordinatorIndex);
   }
 
   /**

@@ -57,8 +57,11 @@ final class GatewayFixture implements AutoCloseable {
   }
 
   GatewayFixture(long maxReplyBytes) {
-    gateway = new HttpEffectGateway(Map.of(), this::handleRateRequest, maxReplyBytes, THREAD_COUNT);
-    gateway.startRateCoordination();
+    gateway =
+        new HttpEffectGateway(
+            Map.of(), (_, request) -> handleRateRequest(request), maxReplyBytes, THREAD_COUNT);
+    IntStream.range(0, RateCoordinatorClient.COORDINATOR_COUNT)
+        .forEach(gateway::startRateCoordination);
   }
 
   private GatewayFixture(RateCoordinatorClient coordinatorClient) {
@@ -70,7 +73,7 @@ final class GatewayFixture implements AutoCloseable {
    * For tests that send status queries but do not test their limits.
    */
   static GatewayFixture createWithStubCoordinator() {
-    return new GatewayFixture(GatewayFixture::grantFullShare);
+    return new GatewayFixture((_, request) -> grantFullShare(request));
   }
 
   private static CompletableFuture<ByteString> grantFullShare(ByteString requestBytes) {

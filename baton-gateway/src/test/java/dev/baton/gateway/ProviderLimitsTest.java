@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.gateway.limit.RateCoordinatorClient;
 import dev.baton.protocol.AttemptResult;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -161,7 +163,8 @@ class ProviderLimitsTest {
 
   @Test
   void abandonsOptionalStatusQueryWithoutRateCoordinator() {
-    fixture.gateway.stopRateCoordination();
+    IntStream.range(0, RateCoordinatorClient.COORDINATOR_COUNT)
+        .forEach(fixture.gateway::stopRateCoordination);
     fixture.configureProvider(
         provider.getUrl(),
         "deduplication: {retention: 1h}",

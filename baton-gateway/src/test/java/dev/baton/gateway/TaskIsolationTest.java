@@ -77,7 +77,7 @@ class TaskIsolationTest {
   @CsvSource({
     "max_concurrent_calls_per_server: 100, 0, 75",
     "max_connections_per_server: 8, 0, 6",
-    "max_calls_per_second: 72, 0, 15",
+    "max_calls_per_second: 576, 0, 15",
     "'', 2097152, 96"
   })
   void leavesPartOfEachLimitToOtherTasks(String setting, int requestBytes, int expectedCount) {

@@ -8,16 +8,18 @@ import dev.baton.protocol.RateShareGrant;
 import dev.baton.protocol.RateShareRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Connects this server's rate shares and its coordinator to a timer and to the other servers. */
+/** Connects this server's rate shares and its coordinators to a timer and to the other servers. */
 public final class ClusterRateLimits {
   static final long RENEWAL_INTERVAL_MILLIS = 100;
 
@@ -25,7 +27,10 @@ public final class ClusterRateLimits {
 
   private final ScheduledExecutorService executor;
   private final RateCoordinatorClient client;
-  private final RateCoordinator coordinator = new RateCoordinator(System::nanoTime);
+  private final List<RateCoordinator> coordinators =
+      Stream.generate(() -> new RateCoordinator(System::nanoTime))
+          .limit(RateCoordinatorClient.COORDINATOR_COUNT)
+          .toList();
   private final Map<String, RateShare> shares = new ConcurrentHashMap<>();
 
   public ClusterRateLimits(ScheduledExecutorService executor, RateCoordinatorClient client) {
@@ -47,35 +52,37 @@ public final class ClusterRateLimits {
                 this::requestGrant));
   }
 
-  public void startCoordination() {
-    coordinator.startCoordination();
+  public void startCoordination(int coordinatorIndex) {
+    coordinators.get(coordinatorIndex).startCoordination();
   }
 
-  public void stopCoordination() {
-    coordinator.stopCoordination();
+  public void stopCoordination(int coordinatorIndex) {
+    coordinators.get(coordinatorIndex).stopCoordination();
   }
 
   public CompletableFuture<ByteString> handleRequest(ByteString request) {
     try {
-      RateShareGrant grant = coordinator.grantShare(RateShareRequest.parseFrom(request));
+      RateShareRequest parsed = RateShareRequest.parseFrom(request);
+      RateShareGrant grant = coordinators.get(parsed.getCoordinatorIndex()).grantShare(parsed);
       return grant == null
           ? CompletableFuture.failedFuture(
               new IOException("This server is not the rate coordinator, or the request is stale"))
           : CompletableFuture.completedFuture(grant.toByteString());
-    } catch (InvalidProtocolBufferException e) {
+    } catch (InvalidProtocolBufferException | IndexOutOfBoundsException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
   private void runTick() {
-    coordinator.detectPause();
-    shares.values().forEach(RateShare::renewLease);
+    coordinators.forEach(RateCoordinator::detectPause);
+    shares.values().forEach(RateShare::renewLeases);
   }
 
   private void requestGrant(RateShareRequest request, Consumer<RateShareGrant> callback) {
     var _ =
         CompletableFuture.completedFuture(request.toByteString())
-            .thenComposeAsync(client::sendRequest, executor)
+            .thenComposeAsync(
+                bytes -> client.sendRequest(request.getCoordinatorIndex(), bytes), executor)
             .thenAccept(reply -> callback.accept(parseGrant(reply)))
             .exceptionally(
                 failure -> {

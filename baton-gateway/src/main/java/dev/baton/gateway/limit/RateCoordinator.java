@@ -17,8 +17,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides each cluster-wide rate limit among the gateways, max-min fairly by demand. It is
- * thread-safe.
+ * Divides its part of each cluster-wide rate limit among the gateways, max-min fairly by demand. It
+ * is thread-safe.
  *
  * <p>Invariant: a holder's {@code reservedCount} is at least the number of requests that it can
  * have sent in any window until its entry expires, and no grant takes the sum of these over the
@@ -28,8 +28,10 @@ final class RateCoordinator {
   /** How long the previous coordinator may keep granting after this one has started. */
   static final long MAX_OVERLAP_NANOS = MILLISECONDS.toNanos(500);
 
-  private static final long HOLDER_EXPIRY_NANOS = RateShare.LEASE_NANOS + SendWindow.WINDOW_NANOS;
+  private static final long HOLDER_EXPIRY_NANOS = ShareLease.LEASE_NANOS + SendWindow.WINDOW_NANOS;
   private static final long ROTATION_NANOS = SECONDS.toNanos(4);
+
+  private static final int MAX_SPARE_MULTIPLE = 4;
 
   private record Holder(
       long id, long sequence, int demand, int reservedCount, long updatedAtNanos) {}
@@ -118,6 +120,8 @@ final class RateCoordinator {
       }
     }
     // Spare capacity absorbs bursts without a round trip. One part stays free for a new holder.
-    return fairShare == 0 ? 0 : fairShare + remainingCount / (holders.size() + 1);
+    // A failed holder keeps its share for seconds, just when the others have a backlog.
+    return fairShare
+        + Math.min(remainingCount / (holders.size() + 1), MAX_SPARE_MULTIPLE * fairShare);
   }
 }

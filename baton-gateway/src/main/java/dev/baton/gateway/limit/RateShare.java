@@ -1,7 +1,7 @@
 package dev.baton.gateway.limit;
 
+import static dev.baton.gateway.limit.RateCoordinatorClient.COORDINATOR_COUNT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -9,68 +9,55 @@ import dev.baton.core.port.MonotonicClock;
 import dev.baton.core.port.SendPermit;
 import dev.baton.protocol.RateShareGrant;
 import dev.baton.protocol.RateShareRequest;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One gateway's leased share of one cluster-wide rate limit. It is thread-safe.
- *
- * <p>Invariant: a request is sent only if the lease is valid and fewer than {@code share} requests
- * were sent in the latest window.
+ * One gateway's share of one cluster-wide rate limit: the sum of its leases from independent
+ * coordinators, so that a failed one withholds only its own part. It is thread-safe.
  */
 public final class RateShare {
-
-  static final long LEASE_NANOS = SECONDS.toNanos(1);
-
-  private static final long MIN_REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-  private static final long REQUEST_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
   private static final long BACKLOG_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
-
-  /** The budget of a stall up to this long is used afterward, and that of a longer one is lost. */
-  private static final double BURST_SECONDS = 0.25;
-
   private static final double QUEUE_SECONDS = 0.25;
   private static final int MIN_QUEUE_LENGTH = 2;
+
+  /** Before a grant, the queue is sized for this fraction of the limit. */
+  private static final double ASSUMED_SHARE_FRACTION = 0.125;
+
+  /** A lower limit has one coordinator, because each part allows a burst of its own. */
+  private static final int MIN_DIVIDED_LIMIT = 9;
 
   private final String limitName;
   private final long holderId;
   private final MonotonicClock clock;
-  private final BiConsumer<RateShareRequest, Consumer<RateShareGrant>> coordinator;
-  private final SendWindow window = new SendWindow();
+  private final BiConsumer<RateShareRequest, Consumer<RateShareGrant>> coordinators;
+  private final ShareLease[] leases = new ShareLease[COORDINATOR_COUNT];
   // The task ID of each ticket that has not been sent.
   private final Multiset<String> waitingTaskIds = HashMultiset.create();
   private int maxPerSecond;
-  private int share;
-  private long sequence;
-  private boolean awaitingGrant;
-  private boolean registered;
-  private long requestedAtNanos;
-  private long leaseDeadlineNanos;
   private long backlogDeadlineNanos;
-  private double pacingTokens;
-  private long pacedAtNanos;
 
   RateShare(
       String limitName,
       long holderId,
       MonotonicClock clock,
-      BiConsumer<RateShareRequest, Consumer<RateShareGrant>> coordinator) {
+      BiConsumer<RateShareRequest, Consumer<RateShareGrant>> coordinators) {
     this.limitName = limitName;
     this.holderId = holderId;
     this.clock = clock;
-    this.coordinator = coordinator;
-    long pastNanos = clock.getNanos() - LEASE_NANOS;
-    requestedAtNanos = pastNanos;
-    leaseDeadlineNanos = pastNanos;
-    backlogDeadlineNanos = pastNanos;
-    pacedAtNanos = pastNanos;
+    this.coordinators = coordinators;
+    backlogDeadlineNanos = clock.getNanos();
+    Arrays.setAll(leases, _ -> new ShareLease(backlogDeadlineNanos));
   }
 
-  /** One request, which counts as demand until it is sent and then as part of the window. */
+  private record SentRequest(ShareLease lease, SendWindow.Entry entry) {}
+
+  /** One request, which counts as demand until it is sent and then as part of a window. */
   public final class Ticket {
     private final String taskId;
-    private SendWindow.@Nullable Entry windowEntry;
+    private @Nullable SentRequest sent;
 
     private Ticket(String taskId) {
       this.taskId = taskId;
@@ -83,13 +70,13 @@ public final class RateShare {
     public SendPermit.Decision tryConsume(SendPermit permit) {
       synchronized (RateShare.this) {
         long nowNanos = clock.getNanos();
-        if (!canSend(nowNanos)) {
+        ShareLease lease = findUsableLease(nowNanos);
+        if (lease == null) {
           return SendPermit.Decision.HOLD;
         }
         SendPermit.Decision decision = permit.tryConsume();
         if (decision == SendPermit.Decision.SEND) {
-          windowEntry = window.addRequest(nowNanos);
-          pacingTokens--;
+          sent = new SentRequest(lease, lease.recordSend(nowNanos));
           waitingTaskIds.remove(taskId);
         }
         return decision;
@@ -98,17 +85,19 @@ public final class RateShare {
 
     public boolean wasSent() {
       synchronized (RateShare.this) {
-        return windowEntry != null;
+        return sent != null;
       }
     }
 
     /** Must be called once, when the request has ended or will not be sent. */
     public void finishRequest() {
       synchronized (RateShare.this) {
-        if (windowEntry == null) {
+        if (sent == null) {
           waitingTaskIds.remove(taskId);
         } else {
-          window.recordReply(windowEntry, clock.getNanos(), maxPerSecond);
+          sent.lease()
+              .window
+              .recordReply(sent.entry(), clock.getNanos(), Math.max(1, sent.lease().maxPerSecond));
         }
       }
     }
@@ -116,22 +105,26 @@ public final class RateShare {
 
   /** Returns null if enough requests are waiting already. The refusal counts as a backlog. */
   public @Nullable Ticket tryIssueTicket(String taskId, int maxPerSecond) {
-    boolean needsLargerShare;
+    Ticket ticket = null;
+    int unusedShare = 0;
     synchronized (this) {
-      this.maxPerSecond = maxPerSecond;
+      setLimit(maxPerSecond);
       long nowNanos = clock.getNanos();
       if (getFreeQueueLength() < 1 || isTaskThrottled(taskId)) {
         backlogDeadlineNanos = nowNanos + BACKLOG_TIMEOUT_NANOS;
-        return null;
+      } else {
+        waitingTaskIds.add(taskId);
+        ticket = new Ticket(taskId);
       }
-      waitingTaskIds.add(taskId);
-      removeExpiredState(nowNanos);
-      needsLargerShare = window.getRequestCount() + waitingTaskIds.size() > share;
+      for (ShareLease lease : leases) {
+        unusedShare += lease.countUnusedShare(nowNanos);
+      }
+      if (waitingTaskIds.size() <= unusedShare) {
+        return ticket;
+      }
     }
-    if (needsLargerShare) {
-      renewLease();
-    }
-    return new Ticket(taskId);
+    renewLeases();
+    return ticket;
   }
 
   /** Returns whether the task's waiting requests have reached its part of the queue. */
@@ -139,77 +132,59 @@ public final class RateShare {
     return !TaskShare.allowsRequest(waitingTaskIds.count(taskId), 1, getFreeQueueLength());
   }
 
+  /** Reports the demand to each coordinator, unless there is none or it was reported just now. */
+  void renewLeases() {
+    for (int index = 0; index < leases.length; index++) {
+      ShareLease lease = leases[index];
+      RateShareRequest request = createRequestIfDue(index);
+      if (request != null) {
+        coordinators.accept(request, grant -> applyGrant(lease, grant));
+      }
+    }
+  }
+
+  private void setLimit(int newMaxPerSecond) {
+    maxPerSecond = newMaxPerSecond;
+    int partCount = maxPerSecond < MIN_DIVIDED_LIMIT ? 1 : leases.length;
+    for (int index = 0; index < leases.length; index++) {
+      leases[index].maxPerSecond =
+          index < partCount ? Math.ceilDiv(maxPerSecond - index, partCount) : 0;
+    }
+  }
+
+  /** Follows the share, so that a request waits no longer when many servers divide the limit. */
   private long getFreeQueueLength() {
+    long nowNanos = clock.getNanos();
+    int share = 0;
+    for (ShareLease lease : leases) {
+      share += lease.getShare(nowNanos);
+    }
+    double ratePerSecond = Math.max(share, ASSUMED_SHARE_FRACTION * maxPerSecond);
     return MIN_QUEUE_LENGTH
-        + (long) Math.ceil(maxPerSecond * QUEUE_SECONDS)
+        + (long) Math.ceil(ratePerSecond * QUEUE_SECONDS)
         - waitingTaskIds.size();
   }
 
-  /** Reports the demand to the coordinator, unless there is none or a report was sent just now. */
-  void renewLease() {
-    RateShareRequest request = createRequestIfDue();
-    if (request != null) {
-      coordinator.accept(request, this::applyGrant);
-    }
-  }
-
-  private synchronized @Nullable RateShareRequest createRequestIfDue() {
-    long nowNanos = clock.getNanos();
-    if (nowNanos - requestedAtNanos
-        < (awaitingGrant ? REQUEST_TIMEOUT_NANOS : MIN_REQUEST_INTERVAL_NANOS)) {
-      return null;
-    }
-    removeExpiredState(nowNanos);
-    int demand =
-        nowNanos - backlogDeadlineNanos < 0
-            ? maxPerSecond
-            : Math.min(maxPerSecond, window.getRequestCount() + waitingTaskIds.size());
-    if (demand == 0) {
-      if (!registered) {
-        return null;
+  /** Prefers the first, so that a low rate renews only one lease. */
+  private @Nullable ShareLease findUsableLease(long nowNanos) {
+    for (ShareLease lease : leases) {
+      if (lease.canSend(nowNanos)) {
+        return lease;
       }
-      share = 0;
     }
-    registered = demand > 0;
-    awaitingGrant = true;
-    requestedAtNanos = nowNanos;
-    return RateShareRequest.newBuilder()
-        .setLimitName(limitName)
-        .setMaxPerSecond(maxPerSecond)
-        .setHolderId(holderId)
-        .setSequence(++sequence)
-        .setCurrentShare(share)
-        .setSentCount(window.getRequestCount())
-        .setDemand(demand)
-        .build();
+    return null;
   }
 
-  private synchronized void applyGrant(RateShareGrant grant) {
-    // A later request has told the coordinator that this grant is not in use.
-    if (grant.getSequence() != sequence) {
-      return;
-    }
-    awaitingGrant = false;
-    share = grant.getShare();
-    // Measured from the request, so that a delayed grant cannot extend the lease.
-    leaseDeadlineNanos = requestedAtNanos + LEASE_NANOS;
+  private synchronized @Nullable RateShareRequest createRequestIfDue(int index) {
+    long nowNanos = clock.getNanos();
+    int waitingCount = nowNanos - backlogDeadlineNanos < 0 ? maxPerSecond : waitingTaskIds.size();
+    RateShareRequest.Builder request = leases[index].createRequestIfDue(waitingCount, nowNanos);
+    return request == null
+        ? null
+        : request.setLimitName(limitName).setHolderId(holderId).setCoordinatorIndex(index).build();
   }
 
-  private boolean canSend(long nowNanos) {
-    removeExpiredState(nowNanos);
-    if (window.getRequestCount() >= share) {
-      return false;
-    }
-    double elapsedSeconds = (nowNanos - pacedAtNanos) / 1e9;
-    pacedAtNanos = nowNanos;
-    pacingTokens = Math.min(pacingTokens + elapsedSeconds * share, 1 + BURST_SECONDS * share);
-    return pacingTokens >= 1;
-  }
-
-  private void removeExpiredState(long nowNanos) {
-    if (nowNanos - leaseDeadlineNanos >= 0) {
-      share = 0;
-    }
-    window.removeExpiredRequests(nowNanos);
+  private synchronized void applyGrant(ShareLease lease, RateShareGrant grant) {
+    lease.applyGrant(grant);
   }
 }

@@ -146,9 +146,28 @@ class ClusterRateLimitTest {
     cluster.getServer(2).backlogCount = BACKLOG_COUNT;
     cluster.advanceTime(5_000);
 
-    cluster.changeCoordinator(0, 1);
+    cluster.moveCoordinator(0, 1);
 
     assertThat(cluster.advanceTime(4_000)).isGreaterThanOrEqualTo(LIMIT * 4 * 9 / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void givesATakeoversBacklogOverHalfOfLimitWhileItsCoordinatorRecovers(int failedIndex) {
+    var cluster = new SimulatedRateCluster(LIMIT, 1);
+    cluster.getServer(failedIndex).backlogCount = 1;
+    cluster.advanceTime(500);
+    cluster.getServer(failedIndex).paused = true;
+    cluster.advanceTime(500);
+
+    cluster.startCoordinator(failedIndex, (failedIndex + 1) % 3);
+    cluster.getServer((failedIndex + 1) % 3).backlogCount = BACKLOG_COUNT;
+    cluster.getServer((failedIndex + 2) % 3).backlogCount = BACKLOG_COUNT;
+
+    assertThat(cluster.advanceTime(2_000)).isGreaterThan(LIMIT);
+    cluster.advanceTime(2_000);
+    assertThat(cluster.advanceTime(10_000)).isGreaterThanOrEqualTo(LIMIT * 9);
+    assertThat(cluster.getMaxCountInOneSecond()).isLessThanOrEqualTo(LIMIT);
   }
 
   @Test
@@ -161,8 +180,7 @@ class ClusterRateLimitTest {
     cluster.advanceTime(3_000);
     pausedServer.paused = true;
     cluster.advanceTime(1_000);
-    successor.coordinator.startCoordination();
-    successor.coordinatorIndex = 1;
+    cluster.startCoordinator(0, 1);
     cluster.advanceTime(4_000);
 
     pausedServer.paused = false;
@@ -176,7 +194,6 @@ class ClusterRateLimitTest {
       @ForAll long seed, @ForAll @IntRange(min = 1, max = LIMIT) int limit) {
     var random = new Random(seed);
     var cluster = new SimulatedRateCluster(limit, seed);
-    int coordinatorIndex = 0;
 
     for (int step = 0; step < 40; step++) {
       cluster.maxJitterMillis = random.nextInt(4) == 0 ? 1_500 : 50;
@@ -184,10 +201,11 @@ class ClusterRateLimitTest {
       cluster.getServer(random.nextInt(SimulatedRateCluster.SERVER_COUNT)).backlogCount =
           random.nextInt(3 * limit);
       if (random.nextInt(8) == 0) {
-        int newIndex =
-            (coordinatorIndex + 1 + random.nextInt(2)) % SimulatedRateCluster.SERVER_COUNT;
-        cluster.changeCoordinator(coordinatorIndex, newIndex);
-        coordinatorIndex = newIndex;
+        int coordinatorIndex = random.nextInt(RateCoordinatorClient.COORDINATOR_COUNT);
+        int serverIndex = cluster.getServer(0).coordinatorServers[coordinatorIndex];
+        cluster.moveCoordinator(
+            coordinatorIndex,
+            (serverIndex + 1 + random.nextInt(2)) % SimulatedRateCluster.SERVER_COUNT);
       }
       cluster.advanceTime(random.nextInt(2_000));
     }

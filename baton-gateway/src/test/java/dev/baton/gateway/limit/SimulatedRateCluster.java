@@ -1,5 +1,6 @@
 package dev.baton.gateway.limit;
 
+import static dev.baton.gateway.limit.RateCoordinatorClient.COORDINATOR_COUNT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.core.port.MonotonicClock;
@@ -15,6 +16,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Three servers with real shares and coordinators, unrelated clocks and a seeded network, in steps
@@ -28,10 +30,13 @@ final class SimulatedRateCluster {
   private record Event(long atMillis, Runnable action) {}
 
   final class Server {
-    final RateCoordinator coordinator;
+    final List<RateCoordinator> coordinators;
     final List<Long> sentAtMillis = new ArrayList<>();
     int backlogCount;
-    int coordinatorIndex;
+
+    /** The server that this one takes for each coordinator. */
+    final int[] coordinatorServers = new int[COORDINATOR_COUNT];
+
     boolean paused;
     private final RateShare share;
     private final Deque<RateShare.Ticket> tickets = new ArrayDeque<>();
@@ -40,19 +45,25 @@ final class SimulatedRateCluster {
     private Server(int index) {
       long offsetNanos = random.nextLong();
       MonotonicClock clock = () -> offsetNanos + MILLISECONDS.toNanos(nowMillis);
-      coordinator = new RateCoordinator(clock);
+      coordinators =
+          Stream.generate(() -> new RateCoordinator(clock)).limit(COORDINATOR_COUNT).toList();
       share =
           new RateShare(
               "queries",
               index,
               clock,
               (request, callback) -> {
-                int targetIndex = coordinatorIndex;
+                int coordinatorIndex = request.getCoordinatorIndex();
+                int targetIndex = coordinatorServers[coordinatorIndex];
                 sendMessage(
                     index,
                     targetIndex,
                     () -> {
-                      RateShareGrant grant = getServer(targetIndex).coordinator.grantShare(request);
+                      RateShareGrant grant =
+                          getServer(targetIndex)
+                              .coordinators
+                              .get(coordinatorIndex)
+                              .grantShare(request);
                       if (grant != null) {
                         sendMessage(targetIndex, index, () -> callback.accept(grant));
                       }
@@ -64,8 +75,8 @@ final class SimulatedRateCluster {
       answeredTickets.forEach(RateShare.Ticket::finishRequest);
       answeredTickets.clear();
       if (nowMillis % ClusterRateLimits.RENEWAL_INTERVAL_MILLIS == 0) {
-        coordinator.detectPause();
-        share.renewLease();
+        coordinators.forEach(RateCoordinator::detectPause);
+        share.renewLeases();
       }
       while (backlogCount > 0) {
         RateShare.Ticket ticket = share.tryIssueTicket(nowMillis + "/" + backlogCount, limit);
@@ -100,12 +111,14 @@ final class SimulatedRateCluster {
   private final Queue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::atMillis));
 
-  /** Server 0 coordinates and has finished its recovery period. */
+  /** Each server is the coordinator with its index, and has finished its recovery period. */
   SimulatedRateCluster(int limit, long seed) {
     this.limit = limit;
     random = new Random(seed);
     servers = IntStream.range(0, SERVER_COUNT).mapToObj(Server::new).toList();
-    getServer(0).coordinator.startCoordination();
+    for (int index = 0; index < COORDINATOR_COUNT; index++) {
+      startCoordinator(index, index);
+    }
     advanceTime(3_000);
   }
 
@@ -130,14 +143,23 @@ final class SimulatedRateCluster {
     return arrivedAtMillis.size() - initialCount;
   }
 
+  /** Only the running servers learn of it. */
+  void startCoordinator(int coordinatorIndex, int serverIndex) {
+    getServer(serverIndex).coordinators.get(coordinatorIndex).startCoordination();
+    servers.stream()
+        .filter(server -> !server.paused)
+        .forEach(server -> server.coordinatorServers[coordinatorIndex] = serverIndex);
+  }
+
   /** The previous coordinator keeps serving itself for the longest allowed overlap. */
-  void changeCoordinator(int oldIndex, int newIndex) {
-    getServer(newIndex).coordinator.startCoordination();
-    servers.forEach(server -> server.coordinatorIndex = newIndex);
-    getServer(oldIndex).coordinatorIndex = oldIndex;
+  void moveCoordinator(int coordinatorIndex, int newServerIndex) {
+    int oldServerIndex = getServer(newServerIndex).coordinatorServers[coordinatorIndex];
+    Server oldServer = getServer(oldServerIndex);
+    startCoordinator(coordinatorIndex, newServerIndex);
+    oldServer.coordinatorServers[coordinatorIndex] = oldServerIndex;
     advanceTime((int) TimeUnit.NANOSECONDS.toMillis(RateCoordinator.MAX_OVERLAP_NANOS));
-    getServer(oldIndex).coordinator.stopCoordination();
-    getServer(oldIndex).coordinatorIndex = newIndex;
+    oldServer.coordinators.get(coordinatorIndex).stopCoordination();
+    oldServer.coordinatorServers[coordinatorIndex] = newServerIndex;
   }
 
   int getMaxCountInOneSecond() {

@@ -46,6 +46,10 @@ public final class ClusterDirectory implements ShardLocator {
     return localNode.region();
   }
 
+  public int getShardCount() {
+    return placement.get().getShardCount();
+  }
+
   Placement getPlacement() {
     return placement.get();
   }
