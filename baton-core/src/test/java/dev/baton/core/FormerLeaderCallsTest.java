@@ -8,7 +8,6 @@ import dev.baton.core.port.SendPermit;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.GatewayReport;
-import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -44,13 +43,41 @@ class FormerLeaderCallsTest extends ShardFixture {
   }
 
   @Test
-  void listsAFailedLeadersCallBeforeAnImmediateHandover() {
-    startEffect(RecordingGateway.PLAIN);
+  void expiresAFailedLeadersPermitBeforeAnImmediateHandover() {
+    startEffect(RecordingGateway.DEDUPLICATING);
     electLeader();
     advanceClock(Duration.ofSeconds(1));
 
     assertThat(shard.prepareHandover(() -> {})).isTrue();
     settle();
+    electLeader();
+    runFor(Duration.ofMillis(200));
+
+    assertThat(gateway.calls).hasSize(2);
+  }
+
+  @Test
+  void resendsASilentLeadersCallAtOnceAndListsItTwoSecondsLater() {
+    startEffect(RecordingGateway.DEDUPLICATING);
+
+    takeOver();
+    assertThat(gateway.calls).hasSize(2);
+    assertThat(listEffects(false)).isEmpty();
+
+    runFor(Duration.ofSeconds(1));
+    assertThat(listEffects(false))
+        .extracting(EffectSummary::getReason)
+        .containsExactly("gateway_unreachable");
+    assertThat(gateway.calls).hasSize(2);
+  }
+
+  @Test
+  void listsACallWhoseListingAnEarlierLeaderHasDeferred() {
+    startEffect(RecordingGateway.PLAIN);
+    takeOver();
+
+    takeOver();
+    runFor(Duration.ofSeconds(1));
 
     assertThat(listEffects(false)).hasSize(1);
   }
@@ -87,7 +114,6 @@ class FormerLeaderCallsTest extends ShardFixture {
   }
 
   @Test
-  @ExpectedFailure("K54")
   void keepsTheCallsOfAFormerLeaderPendingIfItsPauseEndsRightAfterTheElection() {
     startEffect(RecordingGateway.PLAIN);
     GatewayReport confirmation = GatewayReport.newBuilder().addOpenTerms(term).build();

@@ -86,6 +86,7 @@ final class OperatorDecisionTest extends ShardFixture {
   @Test
   void refusesBothDecisionsUntilTheListedDeadlineWhichNoTakeoverRestarts() {
     loseCall();
+    runFor(Duration.ofSeconds(1));
     long deadlineMillis = getOnlyElement(listEffects(false)).getInFlightUntilMillis();
     runFor(Duration.ofSeconds(40));
     takeOver();

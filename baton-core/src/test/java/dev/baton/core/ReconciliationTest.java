@@ -175,6 +175,34 @@ class ReconciliationTest extends ShardFixture {
   }
 
   @Test
+  void queriesACallInProgressAgainWithinASixthOfItsAge() {
+    loseReply(QUERYABLE);
+
+    for (int queryCount = 1; queryCount <= 8; queryCount++) {
+      assertThat(gateway.statusQueries).hasSize(queryCount);
+      gateway.statusQueries.getLast().accept(new StatusQueryResult.InProgress());
+      runFor(Duration.ofMillis(300 + 150L * queryCount));
+    }
+  }
+
+  @Test
+  void queriesTheFormerLeadersFirstCallFirstIfNoneCanBeResent() {
+    for (String taskId : new String[] {TASK_ID, "second", "third", "fourth"}) {
+      advanceClock(Duration.ofMillis(10));
+      startTask(taskId);
+      scheduleStep(taskId, 0, buildEffect(QUERYABLE));
+    }
+    gateway.statusQueryBudget = 0;
+    takeOver();
+
+    gateway.statusQueryBudget = 1;
+    runFor(ONE_SECOND);
+    answerStatusQuery(FOUND);
+
+    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
+  }
+
+  @Test
   void queriesTheFormerLeadersLastCallFirst() {
     for (String taskId : new String[] {"first", "second", "third", TASK_ID}) {
       advanceClock(Duration.ofMillis(10));

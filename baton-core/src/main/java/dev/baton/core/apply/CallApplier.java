@@ -8,6 +8,7 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
 import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
+import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
 
 import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.DeliveryDeadlines;
@@ -120,9 +121,11 @@ final class CallApplier {
 
   CommandResult applyPermitExpiry(ExpirePermits command) {
     for (OpenStep step :
-        state
-            .getSteps()
-            .listCalls(call -> call.getRecord().getOpenPermitTerm() == command.getTerm())) {
+        state.getSteps().listCalls(call -> isExpiredBy(call.getRecord(), command))) {
+      if (step.getRecord().getOpenPermitTerm() != command.getTerm()) {
+        steps.listEffect(step);
+        continue;
+      }
       OpenStepRecord.Builder record =
           step.getRecord().toBuilder().clearOpenPermitTerm().setReason("gateway_unreachable");
       long deliveryMillis = command.getDeliveryMillisByProviderOrDefault(record.getProvider(), 0);
@@ -130,9 +133,23 @@ final class CallApplier {
         record.setUnreportedUntilMillis(
             Math.max(record.getUnreportedUntilMillis(), state.getTimeMillis() + deliveryMillis));
       }
-      steps.updateCall(step, record);
+      if (command.getDefersListing() && record.getKind() != STEP_KIND_QUERY) {
+        steps.updateEffectWithoutListing(step, record);
+      } else {
+        steps.updateCall(step, record);
+      }
     }
     return CommandResults.OK;
+  }
+
+  private static boolean isExpiredBy(OpenStepRecord record, ExpirePermits command) {
+    if (record.getOpenPermitTerm() == command.getTerm()) {
+      return true;
+    }
+    return !command.getDefersListing()
+        && record.getState() == STEP_STATE_PENDING
+        && record.getUncertainAttemptsList().stream()
+            .anyMatch(attempt -> attempt.getPermitTerm() == command.getTerm());
   }
 
   CommandResult applyProviderPause(SetProviderPaused command) {

@@ -116,8 +116,27 @@ public final class StepTransitions {
       completeStep(step, buildInterruptedResult(record.getInterruption()));
       return;
     }
+    saveCall(step, record.setState(computeCallState(step, record)), acceptance);
+    if (step.isCall() && !step.hasOpenPermit()) {
+      observer.onCallWaiting(step);
+    }
+  }
+
+  /** Saves an effect whose open attempt has become unknown, but keeps its state. */
+  void updateEffectWithoutListing(OpenStep step, OpenStepRecord.Builder record) {
+    saveCall(step, record, null);
+    observer.onCallWaiting(step);
+  }
+
+  /** Completes {@link #updateEffectWithoutListing}. The effect's reconciliation goes on. */
+  void listEffect(OpenStep step) {
+    OpenStepRecord.Builder record = step.getRecord().toBuilder();
+    saveCall(step, record.setState(computeCallState(step, record)), null);
+  }
+
+  private void saveCall(
+      OpenStep step, OpenStepRecord.Builder record, @Nullable ProviderResponse acceptance) {
     OpenStepRecord previous = step.getRecord();
-    record.setState(computeCallState(step, record));
     if (record.getState() == STEP_STATE_UNRESOLVED) {
       boolean isNewlyListed = previous.getState() != STEP_STATE_UNRESOLVED;
       if (isNewlyListed) {
@@ -136,9 +155,6 @@ public final class StepTransitions {
     }
     state.getSteps().updateStep(step, record.build());
     recordProgress(step, previous, acceptance);
-    if (step.isCall() && !step.hasOpenPermit()) {
-      observer.onCallWaiting(step);
-    }
   }
 
   /** Makes the step wait for its next attempt as if it had just been scheduled. */

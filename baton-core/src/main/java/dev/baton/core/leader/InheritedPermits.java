@@ -1,10 +1,12 @@
 package dev.baton.core.leader;
 
+import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.core.port.Election;
 import dev.baton.core.state.DeliveryDeadlines;
 import dev.baton.core.state.OpenStep;
+import dev.baton.protocol.AttemptId;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ExpirePermits;
 import dev.baton.protocol.ShardRecordOrBuilder;
@@ -17,7 +19,8 @@ import java.util.function.LongPredicate;
 
 /**
  * Lists the open permits of earlier terms as unresolved, unless their gateway keeps confirming
- * them. See journal/inherited-permits.md.
+ * them. Those of a silent leader are reconciled at once, but listed no sooner, because it may only
+ * have paused. See journal/inherited-permits.md.
  */
 final class InheritedPermits {
   private static final long CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -31,6 +34,9 @@ final class InheritedPermits {
   private final LeaderContext context;
   private final LongPredicate hasLiveLeader;
 
+  /** The term of a silent leader whose permits have not expired yet, or 0. */
+  private long silentTerm;
+
   /** This server's own gateway has calls or results of {@code localOpenTerms}. */
   InheritedPermits(LeaderContext context, Election election, List<Long> localOpenTerms) {
     this.context = context;
@@ -39,15 +45,21 @@ final class InheritedPermits {
       if (step.hasOpenPermit()) {
         confirmedAtNanosByTerm.put(step.getRecord().getOpenPermitTerm(), context.getNanos());
       }
+      if (step.getRecord().getState() == STEP_STATE_PENDING) {
+        // An earlier leader may have deferred its listing.
+        for (AttemptId attempt : step.getRecord().getUncertainAttemptsList()) {
+          confirmedAtNanosByTerm.put(attempt.getPermitTerm(), context.getNanos());
+        }
+      }
     }
     // A term before the last is still open only because its gateway kept confirming it.
     ShardRecordOrBuilder record = context.state().getRecord();
     boolean isPlannedHandover = record.getReleasedTerm() == record.getLastTerm();
     if (!isPlannedHandover
         && !election.areAllVotersAlive()
-        && !hasLiveLeader.test(record.getLastTerm())) {
-      confirmedAtNanosByTerm.replace(
-          record.getLastTerm(), context.getNanos() - CONFIRMATION_TIMEOUT_NANOS);
+        && !hasLiveLeader.test(record.getLastTerm())
+        && confirmedAtNanosByTerm.containsKey(record.getLastTerm())) {
+      silentTerm = record.getLastTerm();
     }
     confirmTerms(localOpenTerms);
   }
@@ -56,6 +68,9 @@ final class InheritedPermits {
     for (Long term : terms) {
       confirmedAtNanosByTerm.replace(term, context.getNanos());
       reportedAtNanosByTerm.put(term, context.getNanos());
+      if (term == silentTerm) {
+        silentTerm = 0;
+      }
     }
   }
 
@@ -75,18 +90,25 @@ final class InheritedPermits {
     while (confirmations.hasNext()) {
       Map.Entry<Long, Long> confirmation = confirmations.next();
       long term = confirmation.getKey();
-      if (context.getNanos() - confirmation.getValue() >= selectTimeoutNanos(term)) {
+      boolean isUnconfirmed =
+          context.getNanos() - confirmation.getValue() >= selectTimeoutNanos(term);
+      if (isUnconfirmed || term == silentTerm) {
+        ExpirePermits.Builder expiry =
+            buildExpiry(term)
+                .setDefersListing(!isUnconfirmed && !context.state().isBeforeFormat7());
         context
             .proposals()
-            .addCommand(
-                Command.newBuilder().setExpirePermits(buildExpiry(term)).build(), result -> {});
-        confirmations.remove();
+            .addCommand(Command.newBuilder().setExpirePermits(expiry).build(), result -> {});
+        if (!expiry.getDefersListing()) {
+          confirmations.remove();
+        }
         listener.accept(term);
       }
     }
+    silentTerm = 0;
   }
 
-  private ExpirePermits buildExpiry(long term) {
+  private ExpirePermits.Builder buildExpiry(long term) {
     long leaseMillis = context.lease().getEarlierLeaseMillis(context.getNanos());
     ExpirePermits.Builder expiry = ExpirePermits.newBuilder().setTerm(term);
     for (OpenStep step : context.state().getSteps().getCalls()) {
@@ -99,7 +121,7 @@ final class InheritedPermits {
             provider, DeliveryDeadlines.computeDeliveryMillis(writeMillis));
       }
     }
-    return expiry.build();
+    return expiry;
   }
 
   private long selectTimeoutNanos(long term) {

@@ -1,5 +1,6 @@
 package dev.baton.core.leader;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -204,9 +205,10 @@ final class ReconciliationScheduler {
     } else if (action != Action.SEND
         && ticket.queryCount == 0
         && inheritedCalls.isInherited(ticket.step)) {
-      // The former leader's last calls are the ones that it never sent. The provider is already
-      // working on the others.
-      waitingCalls.enqueueNewestFirst(ticket, action);
+      // The former leader's last calls are the ones that it never sent. If those cannot be resent,
+      // the budget is best spent on its first calls, which have most likely ended.
+      waitingCalls.enqueueInherited(
+          ticket, action, selector.allowsAttempt(ticket.step, requireNonNull(policy)));
     } else {
       waitingCalls.enqueueTicket(ticket, action);
     }
@@ -351,6 +353,8 @@ final class ReconciliationScheduler {
       // Deduplication permits this resend. "Not found" alone does not, as the attempt may yet
       // arrive.
       waitingCalls.enqueueTicket(ticket, Action.RESEND);
+    } else if (result instanceof StatusQueryResult.InProgress && waitingCalls.isCurrent(ticket)) {
+      delayTicket(ticket, backoff.computeProgressDelayMillis(ticket, context.clock().getMillis()));
     } else {
       backOff(ticket);
     }

@@ -106,11 +106,13 @@ final class WaitingCalls {
     return Math.max(task.getStartedAtMillis(), scheduledAtCalendarMillis - MAX_RANKED_AGE_MILLIS);
   }
 
-  /**
-   * Queues ahead of the tickets of {@link #enqueueTicket} and of steps that were scheduled earlier.
-   */
-  void enqueueNewestFirst(Ticket ticket, Action action) {
-    insertTicket(ticket, action, -ticket.step.getRecord().getScheduledAtMillis());
+  /** Queues ahead of the tickets of {@link #enqueueTicket}, in the order of the steps' ages. */
+  void enqueueInherited(Ticket ticket, Action action, boolean isNewestFirst) {
+    long scheduledAtMillis = ticket.step.getRecord().getScheduledAtMillis();
+    insertTicket(
+        ticket,
+        action,
+        isNewestFirst ? -scheduledAtMillis : Long.MIN_VALUE / 2 + scheduledAtMillis);
   }
 
   private void insertTicket(Ticket ticket, Action action, long rank) {
