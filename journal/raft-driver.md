@@ -47,7 +47,8 @@ A directory that was stopped during a move needs no conversion: `UpgradeDuringMo
 | `RejoinTest.waitsAfterAcceptedLossForVoterThatCannotSaveIt` | None. The handshake refuses such a peer. |
 | The cases of `ReturnedDiskTest` and `RejoinTest` that expected a refusal | The same sequences, in which the first read must already return the current values. The forged entry became a restore whose lost log has the same terms. |
 
-`ReplicationTest.resendsNoEntriesWhileFollowerCannotApplyThem` now expects commits to continue, and allows one repeated entry. `WitnessTest.keepsSourceOfMoveUntilStateIsCopied` has [one more filter](#removed-replicas).
+`ReplicationTest.resendsNoEntriesWhileFollowerCannotApplyThem` now expects commits to continue. It waits until the follower has noticed the crash, and then allows no repeated entry, neither among the 46 nor after them.
+Before that, a follower beyond its log limit refuses entries by design, as `BacklogTest` requires.
 
 ### Limits
 
@@ -123,8 +124,9 @@ between the two other regions.
 A tombstone used to name the successors, for a rejoining peer. The core takes them from the membership record, which a server saves before it deletes a replica.
 A removed replica's log is now discarded, and marked as lost.
 
-The source of a move never receives the entry that removes it. Its checkpoint therefore serves the new voter only until that releases its entries, which needs two other stores.
-`keepsSourceOfMoveUntilStateIsCopied` failed once on that order, and now fixes it.
+The source of a move never receives the entry that removes it. Its checkpoint therefore served the new voter only until that released its entries, which needs two other stores.
+`keepsSourceOfMoveUntilStateIsCopied` failed once on that order, and was given a filter that hid the other stores. **Wrong guess: that this was a race in the test.** Without the filter, both of its cases
+timed out. A replica without a state now retains the entries that follow the source's commit index, within the usual retention limit, and the filter is gone.
 
 ## Scenarios at the switch
 
