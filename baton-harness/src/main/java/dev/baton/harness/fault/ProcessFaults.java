@@ -73,13 +73,17 @@ final class ProcessFaults {
   }
 
   /** A rolling restart: SIGTERM and a new start for one host's processes after the other's. */
-  record Restart() implements Fault {
+  record Restart(ProcessSelection processes) implements Fault {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(90);
+
+    Restart {
+      processes = requireNonNullElse(processes, ProcessSelection.BOTH);
+    }
 
     @Override
     public ActiveFault injectFault(FaultContext context) throws IOException, InterruptedException {
       for (Host host : context.listTargetHosts()) {
-        for (ManagedProcess process : ProcessSelection.BOTH.listRunningProcesses(List.of(host))) {
+        for (ManagedProcess process : processes.listRunningProcesses(List.of(host))) {
           process.terminate(DRAIN_TIMEOUT);
           process.start();
         }
@@ -90,7 +94,7 @@ final class ProcessFaults {
 
     @Override
     public String describeFault(FaultContext context) {
-      return "rolling restart of " + context.describeTarget();
+      return "rolling restart of " + processes.describeProcesses(context);
     }
 
     @Override
