@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The immutable addresses and credentials with which a client or worker reaches a cluster. */
 public final class ClusterEndpoint {
   /** A lost region sends no TCP reset, so only a timeout detects it. */
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  public static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
   private final List<URI> serverUrls;
   private final Map<String, String> headers;
@@ -120,13 +120,17 @@ public final class ClusterEndpoint {
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT);
-    return trustManagers == null ? builder : builder.sslContext(createSslContext(trustManagers));
+    return trustManagers == null ? builder : builder.sslContext(createSslContext());
   }
 
-  private static SSLContext createSslContext(TrustManager trustManager) {
+  /** Returns a context that trusts the CA file, or else the JVM's default context. */
+  public SSLContext createSslContext() {
     try {
+      if (trustManagers == null) {
+        return SSLContext.getDefault();
+      }
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, new TrustManager[] {trustManager}, null);
+      context.init(null, new TrustManager[] {trustManagers}, null);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("Cannot create a TLS context", e);

@@ -74,8 +74,9 @@ public final class ConnectionPool implements AutoCloseable {
       var connection =
           new ServerConnection(
               url,
-              endpoint,
-              listener -> new SocketSession(hello, runtime, listener),
+              listener ->
+                  new SocketSession(
+                      new WebSocketConnector(url, endpoint), hello, runtime, listener),
               this::reconcileConnections);
       connectionsByUrl.put(url, connection);
       connection.start();

@@ -2,13 +2,8 @@ package dev.baton.sdk.connection;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.protocol.Welcome;
-import dev.baton.sdk.ClusterEndpoint;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.WebSocket;
-import java.net.http.WebSocketHandshakeException;
 import java.time.Duration;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,14 +15,10 @@ import org.slf4j.LoggerFactory;
 final class ServerConnection {
   private static final Logger logger = LoggerFactory.getLogger(ServerConnection.class);
 
-  /** The connect timeout detects a lost server, so this one can wait for an overloaded server. */
-  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(15);
-
   private static final long MIN_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 1_000;
 
   private final URI serverUrl;
-  private final ClusterEndpoint endpoint;
   private final Function<Consumer<Welcome>, SocketSession> sessionFactory;
   private final Runnable sessionListener;
   private final Thread thread;
@@ -38,11 +29,9 @@ final class ServerConnection {
 
   ServerConnection(
       URI serverUrl,
-      ClusterEndpoint endpoint,
       Function<Consumer<Welcome>, SocketSession> sessionFactory,
       Runnable sessionListener) {
     this.serverUrl = serverUrl;
-    this.endpoint = endpoint;
     this.sessionFactory = sessionFactory;
     this.sessionListener = sessionListener;
     thread =
@@ -72,7 +61,14 @@ final class ServerConnection {
     if (session != null && welcome != null) {
       session.requestDrain();
     } else {
-      thread.interrupt();
+      disconnect();
+    }
+  }
+
+  private synchronized void disconnect() {
+    thread.interrupt();
+    if (session != null) {
+      session.disconnect();
     }
   }
 
@@ -80,18 +76,16 @@ final class ServerConnection {
   void close(long deadlineNanos) {
     Uninterruptibles.joinUninterruptibly(
         thread, Duration.ofNanos(deadlineNanos - System.nanoTime()));
-    thread.interrupt();
+    disconnect();
     Uninterruptibles.joinUninterruptibly(thread);
   }
 
   private void runSessions() {
-    // The direct executor dispatches messages on the selector thread, without a handoff.
-    HttpClient httpClient = endpoint.createHttpClientBuilder().executor(Runnable::run).build();
     try {
       long backoffMillis = MIN_BACKOFF_MILLIS;
       String previousCause = "";
       while (!draining) {
-        String cause = runSession(httpClient);
+        String cause = runSession();
         boolean wasEstablished = welcome != null;
         welcome = null;
         if (draining) {
@@ -112,32 +106,21 @@ final class ServerConnection {
       Thread.currentThread().interrupt();
     } finally {
       welcome = null;
-      httpClient.shutdownNow();
     }
   }
 
   /** Returns why the session ended or could not be opened. */
-  private String runSession(HttpClient httpClient) throws InterruptedException {
-    WebSocket.Builder builder = httpClient.newWebSocketBuilder().connectTimeout(HANDSHAKE_TIMEOUT);
-    endpoint.getHeaders().forEach(builder::header);
-    URI socketUrl = URI.create(serverUrl.toString().replaceFirst("^http", "ws") + "/v1/worker");
+  private String runSession() {
     try (SocketSession newSession = createSession()) {
-      WebSocket socket = builder.buildAsync(socketUrl, newSession).get();
-      try {
-        return newSession.runWriter(socket);
-      } finally {
-        socket.abort();
-      }
-
-    } catch (ExecutionException e) {
-      return e.getCause() instanceof WebSocketHandshakeException refusal
-          ? describeRefusal(refusal)
-          : String.valueOf(e.getCause());
+      return newSession.runReader();
     }
   }
 
   private synchronized SocketSession createSession() {
     session = sessionFactory.apply(this::handleWelcome);
+    if (draining) {
+      session.disconnect();
+    }
     return session;
   }
 
@@ -148,13 +131,5 @@ final class ServerConnection {
     lastNodeName = message.getNodeName();
     welcome = message;
     sessionListener.run();
-  }
-
-  private static String describeRefusal(WebSocketHandshakeException refusal) {
-    int statusCode = refusal.getResponse().statusCode();
-    boolean isUnauthorized = statusCode == 401 || statusCode == 403;
-    return "HTTP status "
-        + statusCode
-        + (isUnauthorized ? "; a token with the worker role is required" : "");
   }
 }

@@ -1,8 +1,8 @@
 package dev.baton.sdk.connection;
 
 import com.google.common.primitives.Longs;
-import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ final class SessionProbe {
   }
 
   /** Returns the payload of the ping that the writer must send, or null. */
-  synchronized @Nullable ByteBuffer takePing() {
+  synchronized byte @Nullable [] takePing() {
     if (!isPingDue) {
       return null;
     }
@@ -44,8 +44,8 @@ final class SessionProbe {
     return createPayload();
   }
 
-  synchronized void handlePong(ByteBuffer payload) {
-    if (payload.equals(createPayload())) {
+  synchronized void handlePong(byte[] payload) {
+    if (Arrays.equals(payload, createPayload())) {
       confirmedAtNanos = requestedAtNanos;
       pong.complete(null);
     }
@@ -71,7 +71,7 @@ final class SessionProbe {
     return pong;
   }
 
-  private ByteBuffer createPayload() {
-    return ByteBuffer.wrap(Longs.toByteArray(requestedAtNanos));
+  private byte[] createPayload() {
+    return Longs.toByteArray(requestedAtNanos);
   }
 }

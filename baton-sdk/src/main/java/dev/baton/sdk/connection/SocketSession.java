@@ -1,22 +1,22 @@
 package dev.baton.sdk.connection;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.baton.protocol.Hello;
+import dev.baton.protocol.ServerFrame;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.Welcome;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.sdk.runtime.RuntimeSession;
 import dev.baton.sdk.runtime.TaskRuntime;
-import java.net.http.WebSocket;
-import java.nio.ByteBuffer;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,46 +24,90 @@ import org.jspecify.annotations.Nullable;
  * One WebSocket connection. Its reader and its writer are platform threads, so that pings are
  * answered however busy the virtual threads are.
  */
-final class SocketSession implements WebSocket.Listener, AutoCloseable {
+final class SocketSession implements AutoCloseable {
   private static final Duration WELCOME_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(300);
-
-  /** Each fragment renews the lease, which a large frame would outlast on a slow link. */
-  private static final int MAX_FRAGMENT_BYTES = 64 << 10;
 
   private final AtomicBoolean hasUnreportedInput = new AtomicBoolean();
   private final Outbox outbox = new Outbox();
   private final SessionProbe probe = new SessionProbe(outbox::wakeWriter);
   private final RuntimeSession runtimeSession;
   private final Consumer<Welcome> welcomeListener;
-  private final FrameAssembler frames = new FrameAssembler();
-  private volatile long receivedAtNanos = System.nanoTime();
-  private volatile Duration idleTimeout = WELCOME_TIMEOUT;
-  private volatile @Nullable String closeCause;
+  private final WebSocketConnector connector;
 
-  SocketSession(Hello hello, TaskRuntime runtime, Consumer<Welcome> welcomeListener) {
+  /** The payload of an unanswered WebSocket ping, which only a proxy sends. */
+  private final AtomicReference<byte @Nullable []> pingPayload = new AtomicReference<>();
+
+  private long receivedAtNanos;
+  private Duration idleTimeout = WELCOME_TIMEOUT;
+
+  SocketSession(
+      WebSocketConnector connector,
+      Hello hello,
+      TaskRuntime runtime,
+      Consumer<Welcome> welcomeListener) {
+    this.connector = connector;
     this.welcomeListener = welcomeListener;
     runtimeSession = runtime.openSession(outbox::addMessage, probe::awaitConfirmation);
     outbox.addMessage(WorkerMessage.newBuilder().setHello(hello).build());
   }
 
-  /** Writes frames until the connection ends, and returns the cause. */
-  String runWriter(WebSocket socket) throws ExecutionException, InterruptedException {
-    while (isAlive()) {
-      byte[] frame = outbox.takeFrame(computeCheckDelay());
-      ByteBuffer ping = probe.takePing();
-      if (ping != null) {
-        awaitWrite(socket.sendPing(ping));
-      }
-      boolean isHeartbeatDue = hasUnreportedInput.getAndSet(false);
-      if (frame.length > 0) {
-        writeFragments(socket, frame);
-      } else if (isHeartbeatDue) {
-        // Renews the lease while the server's pings are queued behind other input.
-        awaitWrite(socket.sendPong(ByteBuffer.allocate(0)));
-      }
+  /** Connects, handles the server's messages until the connection ends, and returns the cause. */
+  String runReader() {
+    try {
+      return readFrames(connector.connect());
+    } catch (EOFException e) {
+      return "the server closed the connection";
+    } catch (IOException | RuntimeException e) {
+      return e.toString();
     }
-    return requireNonNull(closeCause);
+  }
+
+  private String readFrames(Socket socket) throws IOException {
+    receivedAtNanos = System.nanoTime();
+    var reader = new WebSocketReader(new TimedInput(socket), this::handlePing, probe::handlePong);
+    var writer = new WebSocketWriter(socket.getOutputStream());
+    Thread writerThread =
+        Thread.ofPlatform().daemon().name("baton-writer").start(() -> runWriter(writer));
+    try {
+      for (ServerFrame frame; (frame = reader.readFrame()) != null; ) {
+        frame.getMessagesList().forEach(this::handleMessage);
+        receivedAtNanos = System.nanoTime();
+      }
+      return reader.getCloseCause();
+    } finally {
+      writerThread.interrupt();
+    }
+  }
+
+  /** Ends {@link #runReader} from another thread. */
+  void disconnect() {
+    connector.disconnect();
+  }
+
+  private void runWriter(WebSocketWriter writer) {
+    try {
+      while (true) {
+        byte[] frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
+        byte[] ping = probe.takePing();
+        if (ping != null) {
+          writer.writeMessage(Opcodes.PING, ping);
+        }
+        byte[] pong = pingPayload.getAndSet(null);
+        if (pong != null) {
+          writer.writeMessage(Opcodes.PONG, pong);
+        }
+        boolean isHeartbeatDue = hasUnreportedInput.getAndSet(false);
+        if (frame.length > 0) {
+          writer.writeMessage(Opcodes.BINARY, frame);
+        } else if (isHeartbeatDue) {
+          // Renews the lease while the server's pings are queued behind other input.
+          writer.writeMessage(Opcodes.PONG, frame);
+        }
+      }
+    } catch (IOException | InterruptedException e) {
+      // The reader reports the cause, which may be the server's reason for the close.
+    }
   }
 
   void requestDrain() {
@@ -73,39 +117,14 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
 
   @Override
   public void close() {
+    connector.disconnect();
     runtimeSession.close();
     probe.close();
   }
 
-  @Override
-  public @Nullable CompletionStage<?> onBinary(WebSocket socket, ByteBuffer data, boolean last) {
-    hasUnreportedInput.set(true);
-    frames.addPart(data);
-    if (last) {
-      // An exception is reported to onError.
-      frames.takeFrame().getMessagesList().forEach(this::handleMessage);
-    }
-    receivedAtNanos = System.nanoTime();
-    socket.request(1);
-    return null;
-  }
-
-  @Override
-  public @Nullable CompletionStage<?> onPong(WebSocket socket, ByteBuffer payload) {
-    probe.handlePong(payload);
-    socket.request(1);
-    return null;
-  }
-
-  @Override
-  public @Nullable CompletionStage<?> onClose(WebSocket socket, int statusCode, String reason) {
-    reportClose(("closed with status " + statusCode + " " + reason).strip());
-    return null;
-  }
-
-  @Override
-  public void onError(WebSocket socket, Throwable error) {
-    reportClose(error.toString());
+  private void handlePing(byte[] payload) {
+    pingPayload.set(payload);
+    outbox.wakeWriter();
   }
 
   private void handleMessage(ServerMessage message) {
@@ -114,59 +133,58 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
           outbox.setPong(message.getPing(), runtimeSession.measureQueueingDelay(System.nanoTime()));
       case WELCOME -> {
         welcomeListener.accept(message.getWelcome());
-        receivedAtNanos = System.nanoTime();
         idleTimeout = Duration.ofMillis(message.getWelcome().getIdleTimeoutMillis());
       }
       default -> runtimeSession.handleMessage(message);
     }
   }
 
-  private void writeFragments(WebSocket socket, byte[] frame)
-      throws ExecutionException, InterruptedException {
-    for (int offset = 0; offset < frame.length && isAlive(); offset += MAX_FRAGMENT_BYTES) {
-      int length = Math.min(MAX_FRAGMENT_BYTES, frame.length - offset);
-      awaitWrite(
-          socket.sendBinary(
-              ByteBuffer.wrap(frame, offset, length), offset + length == frame.length));
-    }
-  }
+  /** The socket's input. It enforces the lease and the idle timeout, also after a pause. */
+  private final class TimedInput extends InputStream {
+    private final Socket socket;
+    private final InputStream input;
 
-  private void awaitWrite(CompletableFuture<?> write)
-      throws ExecutionException, InterruptedException {
-    while (isAlive()) {
-      try {
-        write.get(computeCheckDelay().toNanos(), TimeUnit.NANOSECONDS);
-        return;
-      } catch (TimeoutException e) {
-        // The socket buffer is full. Only the idle timeout decides that the server is lost.
+    TimedInput(Socket socket) throws IOException {
+      this.socket = socket;
+      input = socket.getInputStream();
+    }
+
+    @Override
+    public int read() throws IOException {
+      byte[] bytes = new byte[1];
+      return read(bytes, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      while (true) {
+        long leaseMillis = checkSilence().toMillis();
+        long checkMillis = IDLE_CHECK_INTERVAL.toMillis();
+        socket.setSoTimeout((int) (leaseMillis < 0 ? checkMillis : leaseMillis + 1));
+        try {
+          int byteCount = input.read(bytes, offset, length);
+          checkSilence();
+          receivedAtNanos = System.nanoTime();
+          hasUnreportedInput.set(true);
+          return byteCount;
+        } catch (SocketTimeoutException e) {
+          // Only the idle timeout decides that the server is lost.
+        }
       }
     }
-  }
 
-  private void reportClose(String cause) {
-    closeCause = cause;
-    outbox.wakeWriter();
-  }
-
-  /** The server's lease lasts for half of the idle timeout. */
-  private long computeRemainingLeaseNanos() {
-    return receivedAtNanos + idleTimeout.toNanos() / 2 - System.nanoTime();
-  }
-
-  private Duration computeCheckDelay() {
-    long leaseNanos = computeRemainingLeaseNanos();
-    return leaseNanos > 0 && leaseNanos < IDLE_CHECK_INTERVAL.toNanos()
-        ? Duration.ofNanos(leaseNanos)
-        : IDLE_CHECK_INTERVAL;
-  }
-
-  private boolean isAlive() {
-    if (computeRemainingLeaseNanos() <= 0) {
-      runtimeSession.interruptLocalCode();
+    /** Returns the rest of the server's lease, which lasts for half of the idle timeout. */
+    @CanIgnoreReturnValue
+    private Duration checkSilence() throws IOException {
+      Duration silence = Duration.ofNanos(System.nanoTime() - receivedAtNanos);
+      Duration remainingLease = Duration.ofNanos(idleTimeout.toNanos() / 2).minus(silence);
+      if (!remainingLease.isPositive()) {
+        runtimeSession.interruptLocalCode();
+      }
+      if (silence.compareTo(idleTimeout) > 0) {
+        throw new SocketException("nothing received for " + idleTimeout.toMillis() + " ms");
+      }
+      return remainingLease;
     }
-    if (idleTimeout.toNanos() < System.nanoTime() - receivedAtNanos) {
-      reportClose("nothing received for " + idleTimeout.toMillis() + " ms");
-    }
-    return closeCause == null;
   }
 }
