@@ -31,6 +31,7 @@ final class SocketSession implements AutoCloseable {
   private final AtomicBoolean hasUnreportedInput = new AtomicBoolean();
   private final Outbox outbox = new Outbox();
   private final SessionProbe probe = new SessionProbe(outbox::wakeWriter);
+  private final TaskRuntime runtime;
   private final RuntimeSession runtimeSession;
   private final Consumer<Welcome> welcomeListener;
   private final WebSocketConnector connector;
@@ -47,6 +48,7 @@ final class SocketSession implements AutoCloseable {
       TaskRuntime runtime,
       Consumer<Welcome> welcomeListener) {
     this.connector = connector;
+    this.runtime = runtime;
     this.welcomeListener = welcomeListener;
     runtimeSession = runtime.openSession(outbox::addMessage, probe::awaitConfirmation);
     outbox.addMessage(WorkerMessage.newBuilder().setHello(hello).build());
@@ -71,6 +73,7 @@ final class SocketSession implements AutoCloseable {
         Thread.ofPlatform().daemon().name("baton-writer").start(() -> runWriter(writer));
     try {
       for (ServerFrame frame; (frame = reader.readFrame()) != null; ) {
+        runtime.recordFrame(frame.getMessagesCount());
         frame.getMessagesList().forEach(this::handleMessage);
         receivedAtNanos = System.nanoTime();
       }

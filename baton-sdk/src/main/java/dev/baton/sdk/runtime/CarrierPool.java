@@ -24,32 +24,56 @@ final class CarrierPool {
   private static int totalExtraCarrierCount;
 
   private int extraCarrierCount;
+  private int withheldCount;
 
   /** Keeps one additional carrier thread for each that task code occupies. Called at every tick. */
   void replaceOccupiedCarriers(int occupiedCount) {
     int change = Math.min(occupiedCount, MAX_EXTRA_CARRIER_COUNT) - extraCarrierCount;
     extraCarrierCount += change;
     if (change != 0) {
-      changeParallelism(change);
+      addExtraCarriers(change);
     }
     if (extraCarrierCount > 0) {
       drainStalledQueues();
     }
   }
 
-  private static synchronized void changeParallelism(int change) {
-    totalExtraCarrierCount += change;
+  /** Lowers the parallelism by up to {@code count}, instead of by the count of the last call. */
+  void withholdCarriers(int count) {
+    synchronized (CarrierPool.class) {
+      ForkJoinPool pool = getScheduler();
+      if (pool != null) {
+        // Other workers in this JVM may have lowered it already.
+        int availableCount = pool.getParallelism() - totalExtraCarrierCount + withheldCount - 1;
+        int newCount = Math.clamp(availableCount, 0, count);
+        changeParallelism(pool, withheldCount - newCount);
+        withheldCount = newCount;
+      }
+    }
+  }
+
+  private static synchronized @Nullable ForkJoinPool getScheduler() {
     if (scheduler == null) {
       scheduler = findScheduler();
     }
-    if (scheduler == null) {
+    return scheduler;
+  }
+
+  private static synchronized void addExtraCarriers(int change) {
+    totalExtraCarrierCount += change;
+    ForkJoinPool pool = getScheduler();
+    if (pool == null) {
       logger.warn(
           "Cannot replace a carrier thread that task code occupies: this JVM has no {}",
           CARRIER_CLASS_NAME);
-      return;
+    } else {
+      changeParallelism(pool, change);
     }
+  }
+
+  private static void changeParallelism(ForkJoinPool pool, int change) {
     // The application may have lowered the parallelism since the last change.
-    scheduler.setParallelism(Math.max(1, scheduler.getParallelism() + change));
+    pool.setParallelism(Math.max(1, pool.getParallelism() + change));
     // The scheduler starts a carrier thread only when work is submitted.
     Thread.startVirtualThread(() -> {});
   }

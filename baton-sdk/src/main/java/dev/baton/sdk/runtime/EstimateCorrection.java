@@ -1,56 +1,90 @@
 package dev.baton.sdk.runtime;
 
-import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Scales the cache's estimate down as far as the JVM's heap use shows it to be too high. The
- * estimate counts every result that a task has read, although most code soon drops them.
+ * Scales the cache's estimate to the live heap that the collector measures. The estimate counts
+ * every result that a task has read, although most code soon drops them, and it lacks whatever the
+ * code allocates itself.
  *
- * <p>The used heap is an upper bound of what the tasks retain, so each sample is an upper bound of
- * the true factor. The lowest recent one follows a collection of the old generation.
+ * <p>A concurrent collector reports the old generation several times in each cycle, at first with
+ * its garbage, so the measurement is the lowest report of a cycle.
  */
 final class EstimateCorrection {
-  /** A sample counts for one to two periods, which span a marking cycle of a loaded worker. */
-  static final Duration PERIOD = Duration.ofMinutes(2);
+  /** Limits the error when the tasks start to retain more than the measured ones did. */
+  static final double MIN_FACTOR = 0.25;
 
-  /** Limits the error when the tasks start to retain more than the sampled ones did. */
-  private static final double MIN_FACTOR = 0.5;
+  /** Leaves the tasks a part of a heap that the rest of the application has filled. */
+  static final double MAX_FACTOR = 16;
 
-  /** A collection that leaves this fraction of the heap in use invalidates all samples. */
-  private static final double FULL_HEAP_FRACTION = 0.8;
+  /** A cycle has ended when this many collections have not reported the old generation. */
+  static final int QUIET_COLLECTION_COUNT = 3;
+
+  /** A measurement is also due after this many collections, for cycles that have no gap. */
+  static final int MAX_CYCLE_COLLECTION_COUNT = 24;
+
+  /** A report above this fraction counts at once, even if it includes garbage. */
+  private static final double FULL_HEAP_FRACTION = 0.9;
+
+  /**
+   * @param oldBytes the old generation's size after its latest collection
+   * @param collectionCount the number of collections of any generation
+   */
+  record HeapSample(long usedBytes, long oldBytes, long collectionCount) {}
+
+  private record Report(long oldBytes, long estimatedBytes) {}
 
   private final long maxHeapBytes;
-  private long periodStartNanos;
-  private long lastUsedBytes;
-  private double currentPeriodFactor = 1;
   private volatile double factor = 1;
+  private long lastOldBytes;
+  private long lastReportCollection;
+  private long firstReportCollection;
 
-  EstimateCorrection(long maxHeapBytes, long nowNanos) {
+  /** Null between cycles. */
+  private @Nullable Report lowestReport;
+
+  EstimateCorrection(long maxHeapBytes) {
     this.maxHeapBytes = maxHeapBytes;
-    periodStartNanos = nowNanos;
   }
 
-  /** Must be called by one thread, several times between two collections. */
-  void recordSample(long nowNanos, long estimatedBytes, long usedHeapBytes) {
-    boolean hasCollected = usedHeapBytes < lastUsedBytes;
-    lastUsedBytes = usedHeapBytes;
-    if (hasCollected && usedHeapBytes > FULL_HEAP_FRACTION * maxHeapBytes) {
-      currentPeriodFactor = 1;
-      factor = 1;
-      return;
+  /** Must be called by one thread, at least as often as most collections. */
+  void recordSample(HeapSample sample, long estimatedBytes) {
+    long collection = sample.collectionCount();
+    if (sample.oldBytes() != lastOldBytes) {
+      lastOldBytes = sample.oldBytes();
+      lastReportCollection = collection;
+      if (lowestReport == null) {
+        firstReportCollection = collection;
+      }
+      if (lowestReport == null || lastOldBytes < lowestReport.oldBytes()) {
+        lowestReport = new Report(lastOldBytes, estimatedBytes);
+      }
     }
-    if (nowNanos - periodStartNanos >= PERIOD.toNanos()) {
-      periodStartNanos = nowNanos;
-      factor = currentPeriodFactor;
-      currentPeriodFactor = 1;
+    if (lowestReport != null
+        && (collection - lastReportCollection >= QUIET_COLLECTION_COUNT
+            || collection - firstReportCollection >= MAX_CYCLE_COLLECTION_COUNT
+            || lowestReport.oldBytes() > FULL_HEAP_FRACTION * maxHeapBytes)) {
+      applyMeasurement(lowestReport);
+      lowestReport = null;
     }
-    double sampleFactor =
-        Math.max(MIN_FACTOR, (double) usedHeapBytes / Math.max(1, estimatedBytes));
-    currentPeriodFactor = Math.min(currentPeriodFactor, sampleFactor);
-    factor = Math.min(factor, currentPeriodFactor);
+    // The used heap is an upper bound of what the tasks retain.
+    factor = Math.min(factor, computeFactor(sample.usedBytes(), estimatedBytes));
   }
 
   long correctEstimate(long estimatedBytes) {
     return (long) (factor * estimatedBytes);
+  }
+
+  /** While the heap has room, what exceeds the estimate may belong to the application. */
+  private void applyMeasurement(Report report) {
+    double measuredFactor = computeFactor(report.oldBytes(), report.estimatedBytes());
+    factor =
+        report.oldBytes() > maxHeapBytes / 2
+            ? measuredFactor
+            : Math.min(measuredFactor, Math.max(1, factor));
+  }
+
+  private static double computeFactor(long heapBytes, long estimatedBytes) {
+    return Math.clamp((double) heapBytes / Math.max(1, estimatedBytes), MIN_FACTOR, MAX_FACTOR);
   }
 }

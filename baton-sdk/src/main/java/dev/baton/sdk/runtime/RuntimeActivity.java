@@ -1,6 +1,10 @@
 package dev.baton.sdk.runtime;
 
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,15 +24,29 @@ final class RuntimeActivity {
   final IsolationQueue isolationQueue = new IsolationQueue();
 
   private final EstimateCorrection correction =
-      new EstimateCorrection(Runtime.getRuntime().maxMemory(), System.nanoTime());
+      new EstimateCorrection(Runtime.getRuntime().maxMemory());
 
   /** Returns the corrected estimate of the heap that all executions retain. */
   long estimateCacheBytes() {
     return correction.correctEstimate(retainedBytes.get());
   }
 
-  void sampleHeapUse(long nowNanos) {
-    long usedBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-    correction.recordSample(nowNanos, retainedBytes.get(), usedBytes);
+  void sampleHeapUse() {
+    long oldBytes = 0;
+    for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
+      // A young generation has no threshold.
+      if (pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported()) {
+        MemoryUsage usage = pool.getCollectionUsage();
+        oldBytes += usage == null ? 0 : usage.getUsed();
+      }
+    }
+    correction.recordSample(
+        new EstimateCorrection.HeapSample(
+            ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed(),
+            oldBytes,
+            ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                .sum()),
+        retainedBytes.get());
   }
 }

@@ -19,6 +19,7 @@ public final class TaskRuntime {
   private final long startedAtMillis;
   private final RuntimeActivity activity = new RuntimeActivity();
   private final StringCache inputStrings = new StringCache();
+  private final CarrierLimit carrierLimit = CarrierLimit.createForScheduler();
   private final ExecutionCache cache;
   private final CodeWatchdog watchdog;
 
@@ -69,12 +70,14 @@ public final class TaskRuntime {
     try {
       while (true) {
         Thread.sleep(CodeWatchdog.TICK_INTERVAL);
-        long nowNanos = System.nanoTime();
-        activity.sampleHeapUse(nowNanos);
-        runMaintenance(nowNanos);
+        activity.sampleHeapUse();
+        carrierLimit.tick();
+        runMaintenance(System.nanoTime());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } finally {
+      carrierLimit.restoreCarriers();
     }
   }
 
@@ -84,6 +87,11 @@ public final class TaskRuntime {
     activity.isolationQueue.tick();
     inputStrings.clear();
     ValueMapping.INSTANCE.clearSharedKeys();
+  }
+
+  /** Called for each frame from a server, before its messages are handled. */
+  public void recordFrame(int messageCount) {
+    carrierLimit.recordFrame(messageCount);
   }
 
   List<Execution> listRunningExecutions() {
