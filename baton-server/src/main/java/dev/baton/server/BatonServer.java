@@ -156,6 +156,7 @@ public final class BatonServer implements Closeable {
     gateway = new HttpEffectGateway(config.providers(), rateBudget);
     resources.register(gateway::close);
     workers = new WorkerEndpoint(node.name(), shards);
+    resources.register(workers::close);
 
     journal = Journal.open(createJournalOptions(options), transport);
     resources.register(journal::close);

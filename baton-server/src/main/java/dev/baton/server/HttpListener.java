@@ -17,13 +17,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** The event loops that serve the HTTP API and the worker protocol on the node's address. */
+/** The event loops that serve the HTTP API on the node's address. */
 final class HttpListener implements Closeable {
   private static final int MAX_THREAD_COUNT = 16;
 
   /**
    * Each busy loop costs wake-ups. But a connection stays on one loop, and a saturated loop would
-   * delay the tasks of the workers that share it. See journal/http-cost.md.
+   * delay all that share it. See journal/http-cost.md.
    */
   static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);

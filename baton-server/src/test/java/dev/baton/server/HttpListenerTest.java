@@ -11,7 +11,9 @@ import dev.baton.server.config.NodeConfig;
 import dev.baton.server.http.ApiBackend;
 import dev.baton.server.http.HttpApi;
 import dev.baton.server.security.ServerSecurity;
-import dev.baton.testsupport.ExpectedFailure;
+import dev.baton.server.shard.LocalShards;
+import dev.baton.server.shard.OverloadDetector;
+import dev.baton.server.worker.WorkerEndpoint;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.URI;
@@ -33,12 +35,13 @@ class HttpListenerTest {
   private static final Duration WORKER_IDLE_TIMEOUT = Duration.ofSeconds(3);
 
   @TempDir private Path directory;
+  private final LocalShards shards = new LocalShards(new OverloadDetector());
+  private final WorkerEndpoint workers = new WorkerEndpoint("a1", shards);
   private final CountDownLatch requestsStarted = new CountDownLatch(HttpListener.THREAD_COUNT);
   private final CompletableFuture<Void> requestsReleased = new CompletableFuture<>();
   private final CompletableFuture<Void> pongReceived = new CompletableFuture<>();
 
   @Test
-  @ExpectedFailure("K48")
   void answersWorkerWhileClientRequestsOccupyEveryEventLoop() throws Exception {
     var address =
         HostAndPort.fromParts(
@@ -67,6 +70,8 @@ class HttpListenerTest {
       requestsReleased.complete(null);
       client.shutdownNow();
       listener.close();
+      workers.close();
+      shards.close();
     }
   }
 
@@ -91,7 +96,7 @@ class HttpListenerTest {
             /* membership= */ null,
             /* lossAcceptor= */ null,
             /* gateway= */ null,
-            context -> context.request().toWebSocket(),
+            workers,
             context -> {
               requestsStarted.countDown();
               requestsReleased.join();

@@ -24,7 +24,7 @@ import javax.net.ssl.SSLSocket;
 
 /**
  * Opens one WebSocket connection on a blocking socket, through the JVM's default proxy. The JDK's
- * WebSocket client costs twice the CPU. See journal/worker-runtime.md.
+ * WebSocket client costs more CPU. See journal/worker-runtime.md.
  */
 final class WebSocketConnector {
   /** The connect timeout detects a lost server, so this one can wait for an overloaded server. */

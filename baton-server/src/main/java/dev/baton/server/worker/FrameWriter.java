@@ -2,9 +2,12 @@ package dev.baton.server.worker;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.WebSocketBase;
-import io.vertx.core.http.WebSocketFrame;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -18,33 +21,32 @@ final class FrameWriter {
   /** Pings queue behind these bytes. Fewer would limit the throughput of a busy event loop. */
   static final int MAX_PENDING_BYTES = 2 << 20;
 
-  private final WebSocketBase socket;
+  private final Channel channel;
   private final Deque<WebSocketFrame> remainingFragments = new ArrayDeque<>();
   private final Runnable drainHandler;
   private int pendingBytes;
 
-  /** {@code drainHandler} runs on the socket's event loop when {@link #isFull} becomes false. */
-  FrameWriter(WebSocketBase socket, Runnable drainHandler) {
-    this.socket = socket;
+  /** {@code drainHandler} runs on the channel's event loop when {@link #isFull} becomes false. */
+  FrameWriter(Channel channel, Runnable drainHandler) {
+    this.channel = channel;
     this.drainHandler = drainHandler;
   }
 
-  /** The socket's own check allows 16 fragments of any size beyond its byte limit. */
   boolean isFull() {
     return pendingBytes >= MAX_PENDING_BYTES;
   }
 
-  void writeFirstFragment(Buffer bytes) {
+  void writeFirstFragment(byte[] bytes) {
     checkState(!hasRemainingFragments(), "The previous frame is unfinished");
 
-    for (int offset = 0; offset < bytes.length(); offset += MAX_FRAGMENT_BYTES) {
-      int endOffset = Math.min(offset + MAX_FRAGMENT_BYTES, bytes.length());
-      Buffer payload = bytes.slice(offset, endOffset);
-      boolean isFinal = endOffset == bytes.length();
+    for (int offset = 0; offset < bytes.length; offset += MAX_FRAGMENT_BYTES) {
+      int length = Math.min(MAX_FRAGMENT_BYTES, bytes.length - offset);
+      ByteBuf payload = Unpooled.wrappedBuffer(bytes, offset, length);
+      boolean isFinal = offset + length == bytes.length;
       remainingFragments.add(
           offset == 0
-              ? WebSocketFrame.binaryFrame(payload, isFinal)
-              : WebSocketFrame.continuationFrame(payload, isFinal));
+              ? new BinaryWebSocketFrame(isFinal, /* rsv= */ 0, payload)
+              : new ContinuationWebSocketFrame(isFinal, /* rsv= */ 0, payload));
     }
     writeNextFragment();
   }
@@ -55,9 +57,9 @@ final class FrameWriter {
 
   void writeNextFragment() {
     WebSocketFrame fragment = remainingFragments.remove();
-    int sizeBytes = fragment.binaryData().length();
+    int sizeBytes = fragment.content().readableBytes();
     pendingBytes += sizeBytes;
-    socket.writeFrame(fragment).onComplete(_ -> completeWrite(sizeBytes));
+    var _ = channel.writeAndFlush(fragment).addListener(_ -> completeWrite(sizeBytes));
   }
 
   private void completeWrite(int sizeBytes) {

@@ -1,10 +1,10 @@
 package dev.baton.server.worker;
 
+import com.google.common.primitives.Bytes;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.ServerFrame;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.server.memory.MemoryBudget;
-import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -96,7 +96,7 @@ final class OutboundQueue {
   }
 
   /** Concatenated frames are one frame with all their messages. */
-  Buffer removeFrame() {
+  byte[] removeFrame() {
     releaseFrame();
     List<byte[]> parts = new ArrayList<>();
     int byteCount = 0;
@@ -106,10 +106,8 @@ final class OutboundQueue {
       frameHistoryBytes += isHistory ? parts.getLast().length : 0;
       byteCount += parts.getLast().length;
     }
-    Buffer frame = Buffer.buffer(byteCount);
-    parts.forEach(frame::appendBytes);
-    queuedBytes.addAndGet(-frame.length());
-    return frame;
+    queuedBytes.addAndGet(-byteCount);
+    return Bytes.concat(parts.toArray(byte[][]::new));
   }
 
   static byte[] encodeFrame(ServerMessage message) {

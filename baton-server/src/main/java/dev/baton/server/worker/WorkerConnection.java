@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.port.DelayMeter;
 import dev.baton.core.port.WorkerSession;
@@ -16,12 +17,14 @@ import dev.baton.protocol.WorkerMessage;
 import dev.baton.server.memory.MemoryBudget;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
-import io.vertx.core.Context;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.ServerWebSocket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class WorkerConnection implements WorkerSession {
   private static final Logger logger = LoggerFactory.getLogger(WorkerConnection.class);
   private static final Duration HELLO_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_CLOSE_REASON_LENGTH = 123;
 
   /**
@@ -39,18 +43,11 @@ final class WorkerConnection implements WorkerSession {
    */
   private static final int MAX_WRITES_PER_FLUSH = 16;
 
-  /**
-   * Under load, the messages of one interval share a frame, and so a system call and the wake-ups
-   * of this event loop and of the worker's threads.
-   */
-  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(2);
-
   /** After this much input, reading pauses until the shard threads have consumed it. */
   private static final int INPUT_WINDOW_BYTES = 16 << 20;
 
-  private final ServerWebSocket socket;
+  private final Channel channel;
   private final FrameWriter frameWriter;
-  private final Context context;
   private final WorkerEndpoint endpoint;
   private final LocalShards shards;
   private final OutboundQueue outboundQueue;
@@ -61,31 +58,41 @@ final class WorkerConnection implements WorkerSession {
   private volatile boolean closed;
   private volatile long queueingDelayMillis;
   private boolean draining;
-  private long timerId;
-  private long flushedAtNanos = System.nanoTime() - FLUSH_INTERVAL.toNanos();
+  private Future<?> timer = Futures.immediateVoidFuture();
   private int windowBytes;
 
   WorkerConnection(
-      ServerWebSocket socket,
-      Context context,
-      WorkerEndpoint endpoint,
-      LocalShards shards,
-      MemoryBudget historyBudget) {
-    this.socket = socket;
-    frameWriter = new FrameWriter(socket, () -> runOnEventLoop(this::writeFrames));
-    this.context = context;
+      Channel channel, WorkerEndpoint endpoint, LocalShards shards, MemoryBudget historyBudget) {
+    this.channel = channel;
+    frameWriter = new FrameWriter(channel, () -> runOnEventLoop(this::writeFrames));
     this.endpoint = endpoint;
     this.shards = shards;
     outboundQueue = new OutboundQueue(historyBudget);
   }
 
   void start() {
-    socket.setWriteQueueMaxSize(FrameWriter.MAX_PENDING_BYTES);
-    socket.binaryMessageHandler(this::handleFrame);
-    socket.frameHandler(_ -> lease.restart(System.nanoTime()));
-    socket.exceptionHandler(error -> abortSession(String.valueOf(error.getMessage())));
-    socket.closeHandler(_ -> endSession(WebSocketCloseStatus.NORMAL_CLOSURE, "disconnected"));
-    timerId = context.owner().setTimer(HELLO_TIMEOUT.toMillis(), _ -> abortSession("no Hello"));
+    FrameReader.addHandlers(channel.pipeline(), this);
+    replaceTimer(HELLO_TIMEOUT, () -> abortSession("no Hello"));
+    var _ =
+        channel
+            .closeFuture()
+            .addListener(
+                _ -> {
+                  handleDisconnection();
+                  timer.cancel(false);
+                });
+  }
+
+  boolean isOpen() {
+    return !closed;
+  }
+
+  void renewLease() {
+    lease.restart(System.nanoTime());
+  }
+
+  void handleDisconnection() {
+    endSession(WebSocketCloseStatus.NORMAL_CLOSURE, "disconnected");
   }
 
   @Override
@@ -118,19 +125,12 @@ final class WorkerConnection implements WorkerSession {
 
   private void scheduleFlush() {
     if (flushScheduled.compareAndSet(false, true)) {
-      context.runOnContext(
-          _ -> flushMessages(System.nanoTime() - flushedAtNanos < FLUSH_INTERVAL.toNanos()));
+      runOnEventLoop(this::flushMessages);
     }
   }
 
-  /** A busy session is flushed by a timer, until an interval passes without a message. */
-  private void flushMessages(boolean isBusy) {
-    flushedAtNanos = System.nanoTime();
-    if (isBusy && !closed && !outboundQueue.isEmpty()) {
-      context.owner().setTimer(FLUSH_INTERVAL.toMillis(), _ -> flushMessages(/* isBusy= */ true));
-    } else {
-      flushScheduled.set(false);
-    }
+  private void flushMessages() {
+    flushScheduled.set(false);
     writeFrames();
   }
 
@@ -139,7 +139,7 @@ final class WorkerConnection implements WorkerSession {
       abortSession("over " + OutboundQueue.MAX_QUEUED_BYTES + " bytes are queued for the worker");
     }
     for (int writeCount = 0; writeCount < MAX_WRITES_PER_FLUSH; writeCount++) {
-      if (closed || socket.isClosed() || frameWriter.isFull()) {
+      if (closed || frameWriter.isFull()) {
         return;
       }
       if (frameWriter.hasRemainingFragments()) {
@@ -157,14 +157,15 @@ final class WorkerConnection implements WorkerSession {
     runOnEventLoop(this::writeFrames);
   }
 
-  private void startFrame(Buffer frame) {
-    lease.recordSentFrame(frame.length());
+  private void startFrame(byte[] frame) {
+    lease.recordSentFrame(frame.length);
     frameWriter.writeFirstFragment(frame);
   }
 
-  private void handleFrame(Buffer buffer) {
+  void handleFrame(ByteBuffer buffer) {
+    windowBytes += buffer.remaining();
     try {
-      for (WorkerMessage message : WorkerFrame.parseFrom(buffer.getBytes()).getMessagesList()) {
+      for (WorkerMessage message : WorkerFrame.parseFrom(buffer).getMessagesList()) {
         if (!closed) {
           handleMessage(message);
         }
@@ -172,9 +173,8 @@ final class WorkerConnection implements WorkerSession {
     } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
       abortSession("invalid frame: " + e.getMessage());
     }
-    windowBytes += buffer.length();
     if (isInputPaused()) {
-      socket.pause();
+      channel.config().setAutoRead(false);
       var _ = shards.inspectShards(_ -> true).thenRunAsync(this::resumeInput, this::runOnEventLoop);
     }
   }
@@ -185,7 +185,7 @@ final class WorkerConnection implements WorkerSession {
 
   private void resumeInput() {
     windowBytes = 0;
-    socket.resume();
+    channel.config().setAutoRead(true);
   }
 
   private void handleMessage(WorkerMessage message) {
@@ -219,8 +219,6 @@ final class WorkerConnection implements WorkerSession {
   private void handleHello(Hello newHello) {
     HelloValidator.checkHello(newHello);
     hello = newHello;
-    context.owner().cancelTimer(timerId);
-    lease.restart(System.nanoTime());
     endpoint.addSession(this);
     scheduleTick();
     logger.info(
@@ -234,7 +232,12 @@ final class WorkerConnection implements WorkerSession {
     long intervalMillis = SessionLease.PING_INTERVAL.toMillis();
     long delayMillis =
         intervalMillis - Math.floorMod(NANOSECONDS.toMillis(System.nanoTime()), intervalMillis);
-    timerId = context.owner().setTimer(delayMillis, _ -> tick());
+    replaceTimer(Duration.ofMillis(delayMillis), this::tick);
+  }
+
+  private void replaceTimer(Duration delay, Runnable action) {
+    timer.cancel(false);
+    timer = channel.eventLoop().schedule(action, delay.toNanos(), NANOSECONDS);
   }
 
   private void tick() {
@@ -254,7 +257,7 @@ final class WorkerConnection implements WorkerSession {
     // Bypasses the outbound queue, so that a backlog does not cost the worker its lease.
     if (!frameWriter.hasRemainingFragments()) {
       pings.recordRequest(ping.getPing(), nowNanos);
-      startFrame(Buffer.buffer(OutboundQueue.encodeFrame(ping.build())));
+      startFrame(OutboundQueue.encodeFrame(ping.build()));
     }
     if (draining) {
       var _ =
@@ -272,10 +275,14 @@ final class WorkerConnection implements WorkerSession {
   }
 
   private void runOnEventLoop(Runnable task) {
-    context.runOnContext(_ -> task.run());
+    try {
+      channel.eventLoop().execute(task);
+    } catch (RejectedExecutionException e) {
+      logger.debug("The event loop has stopped, which has closed the session", e);
+    }
   }
 
-  private void abortSession(String reason) {
+  void abortSession(String reason) {
     endSession(WebSocketCloseStatus.POLICY_VIOLATION, reason);
   }
 
@@ -285,12 +292,16 @@ final class WorkerConnection implements WorkerSession {
     }
     closed = true;
     outboundQueue.discardMessages();
-    context.owner().cancelTimer(timerId);
     endpoint.removeSession(this);
-    socket.close((short) status.code(), Ascii.truncate(reason, MAX_CLOSE_REASON_LENGTH, "..."));
+    // The worker closes the connection. A close with unread input would discard the reason.
+    replaceTimer(CLOSE_TIMEOUT, channel::close);
+    var _ =
+        channel.writeAndFlush(
+            new CloseWebSocketFrame(
+                status, Ascii.truncate(reason, MAX_CLOSE_REASON_LENGTH, "...")));
     logger.info(
         "Ended the session of worker={}: {}",
-        hello == null ? socket.remoteAddress() : hello.getWorkerName(),
+        hello == null ? channel.remoteAddress() : hello.getWorkerName(),
         reason);
   }
 }

@@ -6,7 +6,10 @@ import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.Welcome;
 import dev.baton.server.memory.MemoryBudget;
 import dev.baton.server.shard.LocalShards;
+import io.netty.channel.Channel;
 import io.vertx.core.Handler;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,7 +17,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Accepts workers' WebSockets, and passes the sessions that may own groups to the shards. */
-public final class WorkerEndpoint implements Handler<RoutingContext> {
+public final class WorkerEndpoint implements Handler<RoutingContext>, AutoCloseable {
   private static final int WORKER_IDLE_TIMEOUT_MILLIS = 3_000;
 
   private final Welcome.Builder welcome;
@@ -23,6 +26,7 @@ public final class WorkerEndpoint implements Handler<RoutingContext> {
   /** Bounds the histories that are being read or queued for all workers. */
   private final MemoryBudget historyBudget = new MemoryBudget(MemoryBudget.DEFAULT_CAPACITY_BYTES);
 
+  private final WorkerEventLoops eventLoops = new WorkerEventLoops();
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
 
   public WorkerEndpoint(String nodeName, LocalShards shards) {
@@ -47,12 +51,18 @@ public final class WorkerEndpoint implements Handler<RoutingContext> {
   /** Vert.x answers 400 to a request that is not a WebSocket handshake. */
   @Override
   public void handle(RoutingContext routingContext) {
-    var context = routingContext.vertx().getOrCreateContext();
-    routingContext
-        .request()
-        .toWebSocket()
-        .onSuccess(
-            socket -> new WorkerConnection(socket, context, this, shards, historyBudget).start());
+    HttpServerRequest request = routingContext.request();
+    Channel channel = ((ConnectionBase) request.connection()).channel();
+    request.toWebSocket().onSuccess(_ -> eventLoops.adoptChannel(channel, this::startConnection));
+  }
+
+  private void startConnection(Channel channel) {
+    new WorkerConnection(channel, this, shards, historyBudget).start();
+  }
+
+  @Override
+  public void close() {
+    eventLoops.close();
   }
 
   /** Returns the workers whose sessions have a valid lease and are not draining. */

@@ -58,10 +58,9 @@ class OutboundQueueTest {
   void batchesMessagesInOrderUpToTargetSize() throws InvalidProtocolBufferException {
     List.of(PING, LARGE_MESSAGE, PING).forEach(queue::addMessage);
 
-    assertThat(ServerFrame.parseFrom(queue.removeFrame().getBytes()).getMessagesList())
+    assertThat(ServerFrame.parseFrom(queue.removeFrame()).getMessagesList())
         .containsExactly(PING, LARGE_MESSAGE);
-    assertThat(ServerFrame.parseFrom(queue.removeFrame().getBytes()).getMessagesList())
-        .containsExactly(PING);
+    assertThat(ServerFrame.parseFrom(queue.removeFrame()).getMessagesList()).containsExactly(PING);
   }
 
   @Test
@@ -69,7 +68,7 @@ class OutboundQueueTest {
     ServerMessage history = buildHistory(0);
     List.of(history, PING).forEach(queue::addMessage);
 
-    assertThat(ServerFrame.parseFrom(queue.removeFrame().getBytes()).getMessagesList())
+    assertThat(ServerFrame.parseFrom(queue.removeFrame()).getMessagesList())
         .containsExactly(PING, history);
     assertThat(queue.isEmpty()).isTrue();
   }

@@ -32,6 +32,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -60,6 +61,7 @@ class WorkerBackpressureTest {
       new NettyPeerTransport(
           new TransportConfig(
               "test", 1, "a1", new InetSocketAddress(0), null, /* membershipHolder= */ null));
+  private final WorkerEndpoint endpoint = new WorkerEndpoint("a1", shards);
   private Journal journal;
 
   @BeforeEach
@@ -86,6 +88,7 @@ class WorkerBackpressureTest {
     loadGenerator.close();
     workerVertx.close().await();
     serverVertx.close().await();
+    endpoint.close();
     journal.close();
     shards.close();
     unconnectedTransport.close();
@@ -94,7 +97,7 @@ class WorkerBackpressureTest {
   @Test
   void readsEveryFrameWhileShardThreadsLagAndTheEventLoopKeepsReceivingTasks() throws Exception {
     Router router = Router.router(serverVertx);
-    router.get().handler(new WorkerEndpoint("a1", shards));
+    router.get().handler(endpoint);
     int port =
         serverVertx
             .createHttpServer()
@@ -126,17 +129,14 @@ class WorkerBackpressureTest {
     assertThat(closeReason.get(TIMEOUT_SECONDS, SECONDS)).isEqualTo("drained");
   }
 
-  /** A busy server's shard threads lag, and pass its event loops a task in every iteration. */
+  /** A busy server's shard threads lag, and send the session a message in every iteration. */
   private void startLoad() {
     var _ =
         loadGenerator.scheduleWithFixedDelay(
             () -> shards.inspectShards(_ -> blockShardThread()).join(), 0, 1, MICROSECONDS);
     var _ =
         loadGenerator.scheduleWithFixedDelay(
-            () ->
-                CompletableFuture.runAsync(
-                        () -> {}, task -> serverVertx.runOnContext(_ -> task.run()))
-                    .join(),
+            () -> endpoint.setServerUrls(Map.of("a1", "http://a1:" + System.nanoTime())),
             0,
             1_000,
             MICROSECONDS);

@@ -13,6 +13,7 @@ import dev.baton.protocol.ServerFrame;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.server.BatchingTransport;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.OverloadDetector;
 import io.vertx.core.Vertx;
@@ -47,7 +48,11 @@ class WorkerEndpointTest {
           .setRegion("a")
           .build();
 
-  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+  private final Vertx vertx =
+      Vertx.builder()
+          .with(new VertxOptions().setEventLoopPoolSize(1))
+          .withTransport(new BatchingTransport(_ -> {}))
+          .build();
   private final LocalShards shards = new LocalShards(new OverloadDetector());
   private final WorkerEndpoint endpoint = new WorkerEndpoint("a1", shards);
   private final HttpServer server = startServer();
@@ -59,6 +64,7 @@ class WorkerEndpointTest {
   @AfterEach
   void closeServer() {
     vertx.close().await();
+    endpoint.close();
     shards.close();
   }
 
