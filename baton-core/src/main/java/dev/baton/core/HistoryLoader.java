@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.WorkerSession;
+import dev.baton.core.state.Checkpoints;
 import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
@@ -50,7 +51,9 @@ final class HistoryLoader {
   void loadHistory(
       ShardState state, WorkerSession session, TaskHistory.Builder history, Runnable retry) {
     Task task = requireNonNull(state.getTasks().findLiveTask(history.getExecution().getTaskId()));
-    history.setTypeVersion(task.getProgress().getTypeVersion());
+    history
+        .setTypeVersion(task.getProgress().getTypeVersion())
+        .setHistoryId(Checkpoints.computeHistoryId(state, task));
     var load = new Load(state, task, session, history, retry);
     if (!load.tryStart()) {
       waitingLoads.add(load);

@@ -23,6 +23,7 @@ final class RecordingWorker implements WorkerSession {
   final List<TaskNotification> notifications = new ArrayList<>();
   final List<TaskHistory> histories = new ArrayList<>();
   long queueingDelayMillis;
+  boolean draining;
   boolean failsToSend;
   long availableLoadBytes = Long.MAX_VALUE;
   private final Map<String, ExecutionId> executions = new HashMap<>();
@@ -50,6 +51,11 @@ final class RecordingWorker implements WorkerSession {
   @Override
   public Hello getHello() {
     return hello;
+  }
+
+  @Override
+  public boolean isDraining() {
+    return draining;
   }
 
   @Override

@@ -9,11 +9,21 @@ import java.util.List;
 
 /** Parses Protobuf messages that consist mostly of payloads. */
 public final class Messages {
+  /** 2^64 divided by the golden ratio, which puts the stamps of any two terms far apart. */
+  private static final long TERM_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
   private Messages() {}
 
   /** Returns whether {@code execution} replays a task that its worker does not own. */
   public static boolean isSample(ExecutionId execution) {
     return execution.getEpoch() == 0;
+  }
+
+  /**
+   * Returns the {@code update_stamp} of a {@link Checkpoint} after an update of {@code execution}.
+   */
+  public static long computeUpdateStamp(ExecutionId execution) {
+    return execution.getTerm() * TERM_MULTIPLIER + execution.getEpoch();
   }
 
   /**

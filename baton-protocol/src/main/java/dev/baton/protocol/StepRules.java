@@ -69,4 +69,12 @@ public final class StepRules {
         ? name
         : prefix + Hashing.sha256().hashString(baseName, UTF_8) + suffix;
   }
+
+  /** Returns whether {@code update} says at most that the task's code is blocked. */
+  public static boolean isEmptyUpdate(TaskUpdateOrBuilder update) {
+    return update.getStepsCount() == 0
+        && update.getLabelsCount() == 0
+        && !update.hasStateChange()
+        && !update.hasLocalReport();
+  }
 }

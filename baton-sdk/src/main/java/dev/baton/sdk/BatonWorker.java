@@ -75,6 +75,7 @@ public final class BatonWorker implements AutoCloseable {
   @Override
   public void close() {
     connections.close();
+    runtime.close();
     maintenanceThread.interrupt();
   }
 

@@ -43,6 +43,7 @@ final class Cluster {
 
   final int oldEntryFormat;
   int sampleCount;
+  int adoptionCount;
   Duration historyRetention = ID_RETENTION;
 
   Cluster(long seed, Simulation.Mode mode) {

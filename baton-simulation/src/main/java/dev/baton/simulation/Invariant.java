@@ -24,6 +24,8 @@ enum Invariant {
   NO_EARLY_TIMER,
   /** An epoch that is not committed goes only to a worker that orders executions by term. */
   ORDERED_EXECUTIONS,
+  /** An execution that matches a checkpoint has exactly the steps and results of the history. */
+  SAFE_ADOPTION,
   /** A task's ID outlives its history, whatever the history retention becomes. */
   ID_RETENTION,
   /**

@@ -118,6 +118,11 @@ final class ModelSession implements WorkerSession {
     if (execution == null) {
       execution = new Execution(id);
       executions.put(id, execution);
+      if (!Messages.isSample(id)) {
+        execution.known = new KnownHistory(notification);
+        KnownHistory former = worker.knownHistoriesByTaskId.put(id.getTaskId(), execution.known);
+        execution.adopted = former == null ? null : former.tryAdopt(notification);
+      }
       execution.isLoaded = notification.hasStarted();
       if (!execution.isLoaded) {
         requestHistory(id);
@@ -125,6 +130,9 @@ final class ModelSession implements WorkerSession {
     } else if (notification.hasConfirmedStepIndex()
         && !execution.results.containsKey(notification.getConfirmedStepIndex())) {
       requestHistory(id);
+    }
+    if (execution.known != null) {
+      execution.known.recordNotification(notification);
     }
     if (notification.hasCompleted() || notification.hasSpeculative()) {
       execution.addResult(
@@ -162,6 +170,13 @@ final class ModelSession implements WorkerSession {
       cluster.sampleCount++;
     }
     List<HistoryEvent> events = Messages.parseEvents(history);
+    if (execution.known != null) {
+      execution.known.recordLoad(history.getHistoryId(), events);
+    }
+    if (!execution.isLoaded && execution.adopted != null) {
+      execution.adopted.checkAdoption(events);
+      cluster.adoptionCount++;
+    }
     if (!execution.isLoaded) {
       execution.discardedIndexes = DiscardedSteps.findStepIndexes(events);
       execution.decisions = CompensationDecisions.readDecisions(events);
@@ -194,6 +209,8 @@ final class ModelSession implements WorkerSession {
     private final Map<Integer, Integer> requestedAttempts = new HashMap<>();
     private final ExecutionId id;
     private final TaskProgram program;
+    private @Nullable KnownHistory known;
+    private @Nullable KnownHistory adopted;
     private BitSet discardedIndexes = new BitSet();
     private CompensationDecisions decisions = CompensationDecisions.NONE;
     private int scheduledCount;
@@ -321,6 +338,9 @@ final class ModelSession implements WorkerSession {
       TaskUpdate update = builder.setExecution(id).setFirstStepIndex(scheduledCount).build();
       scheduledCount += update.getStepsCount();
       hasSentUpdate = true;
+      if (known != null) {
+        known.recordUpdate(update);
+      }
       toServer.send(
           () ->
               server.shard.handleWorkerMessage(

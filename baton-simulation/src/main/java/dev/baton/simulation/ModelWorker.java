@@ -23,6 +23,9 @@ final class ModelWorker {
   final SimulatedThread thread;
   final int protocolVersion;
 
+  /** Of the latest execution of each task, on any session. */
+  final Map<String, KnownHistory> knownHistoriesByTaskId = new HashMap<>();
+
   private final Map<Integer, ModelSession> sessionsByMachine = new TreeMap<>();
   private final Map<String, ExecutionId> latestExecutionsByTaskId = new HashMap<>();
   private final Cluster cluster;

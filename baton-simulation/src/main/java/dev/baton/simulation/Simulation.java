@@ -51,6 +51,7 @@ public final class Simulation {
       int refusalCount,
       long repeatedLocalAttemptCount,
       int sampleCount,
+      int adoptionCount,
       long expiredHistoryCount,
       long maxClockErrorMillis,
       long stateDigest) {}
@@ -171,6 +172,7 @@ public final class Simulation {
         operator.getRefusalCount(),
         cluster.localEffects.countRepeatedAttempts(),
         cluster.sampleCount,
+        cluster.adoptionCount,
         clients.getTaskIds().stream()
             .filter(taskId -> state.getTasks().findRetainedTask(taskId) == null)
             .filter(taskId -> !cluster.committedLog.isDeleted(taskId))

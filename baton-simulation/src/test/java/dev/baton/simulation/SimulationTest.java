@@ -29,6 +29,7 @@ class SimulationTest {
         .isGreaterThan(SEED_COUNT / 10);
     assertThat(summaries.stream().mapToLong(Simulation.Summary::repeatedLocalAttemptCount).sum())
         .isGreaterThan(SEED_COUNT);
+    assertThat(summaries.stream().mapToLong(Simulation.Summary::adoptionCount).sum()).isPositive();
     assertThat(summaries.stream().mapToLong(Simulation.Summary::sampleCount).sum())
         .isGreaterThan(SEED_COUNT / 10);
     assertThat(summaries.stream().mapToInt(Simulation.Summary::refusalCount).sum())

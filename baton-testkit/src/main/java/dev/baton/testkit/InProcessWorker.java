@@ -67,5 +67,6 @@ final class InProcessWorker implements WorkerSession, AutoCloseable {
   @Override
   public void close() {
     session.close();
+    runtime.close();
   }
 }

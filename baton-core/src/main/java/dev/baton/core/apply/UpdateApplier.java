@@ -22,6 +22,7 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.InputBodies;
 import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.Messages;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.StepCompleted;
@@ -93,6 +94,7 @@ final class UpdateApplier {
       refuseUpdate(task, command, refusal);
       return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", refusal);
     }
+    task.setUpdateStamp(Messages.computeUpdateStamp(execution));
     if (update.getLabelsCount() > 0) {
       state.getTasks().putLabels(task, update.getLabelsMap());
     }

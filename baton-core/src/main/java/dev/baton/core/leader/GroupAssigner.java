@@ -28,14 +28,15 @@ import java.util.stream.Collectors;
  * TransferGroups} command, whatever the number of tasks.
  */
 final class GroupAssigner {
-  /** One group that has a live owner is moved in each interval, to pace the reloading of tasks. */
-  private static final long REBALANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  /** The planner's steps need no event, so it is also asked at this interval. */
+  private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
+  private final TransferPlanner planner;
   private WorkerDirectory workers;
-  private long nextRebalanceNanos;
+  private long nextReviewNanos;
   private boolean isReviewNeeded = true;
   private boolean hasProposedTransfer;
 
@@ -56,7 +57,8 @@ final class GroupAssigner {
     this.context = context;
     this.owners = owners;
     this.workers = workers;
-    nextRebalanceNanos = context.getNanos();
+    nextReviewNanos = context.getNanos();
+    planner = new TransferPlanner(context.settings().shard(), owners, nextReviewNanos);
   }
 
   void setWorkers(WorkerDirectory workers) {
@@ -138,18 +140,15 @@ final class GroupAssigner {
   /** Must not be called before the previous leader's send lease has expired. */
   void proposeTransfers() {
     long nowNanos = context.getNanos();
-    boolean mayRebalance = nowNanos - nextRebalanceNanos >= 0;
-    if (pendingCommandCount > 0 || !(isReviewNeeded || mayRebalance)) {
+    if (pendingCommandCount > 0 || !(isReviewNeeded || nowNanos - nextReviewNanos >= 0)) {
       return;
     }
     isReviewNeeded = false;
-    if (mayRebalance) {
-      nextRebalanceNanos = nowNanos + REBALANCE_INTERVAL_NANOS;
-    }
+    nextReviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
     Collection<OwnershipGroup> groups = context.state().getOwnership().getGroups();
     owners.retainGroups(groups);
-    var planner = new TransferPlanner(context.settings().shard(), owners, workers);
-    List<Transfer> transfers = new ArrayList<>();
+    planner.retainGroups(groups);
+    List<List<OwnershipGroup>> versionedGroups = new ArrayList<>();
     groups.stream()
         .filter(group -> !isRetried(group))
         .collect(
@@ -159,9 +158,10 @@ final class GroupAssigner {
               if (type.getVersion() == 0) {
                 proposeVersionBinding(type, groupsOfType);
               } else {
-                transfers.addAll(planner.planTransfers(type, groupsOfType, mayRebalance));
+                versionedGroups.add(groupsOfType);
               }
             });
+    List<Transfer> transfers = planner.planTransfers(versionedGroups, workers, nowNanos);
     if (!transfers.isEmpty()) {
       proposeTransferCommand(
           transfers,

@@ -6,18 +6,23 @@ import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.port.WorkerSession;
+import dev.baton.core.state.Checkpoints;
 import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.OwnershipGroup;
+import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
+import dev.baton.protocol.Checkpoint;
 import dev.baton.protocol.EpochsRevoked;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LocalPermit;
+import dev.baton.protocol.Messages;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskNotification;
+import dev.baton.protocol.TaskNotificationOrBuilder;
 import dev.baton.protocol.TaskSpecification;
 import java.util.Collection;
 import java.util.HashMap;
@@ -35,10 +40,12 @@ final class OwnerNotifier {
 
   private final Map<OwnershipGroup, Assignment> assignments = new HashMap<>();
   private final Map<StepKey, Speculation> speculations = new HashMap<>();
+  private final ShardState state;
   private final int shard;
   private final long term;
 
-  OwnerNotifier(int shard, long term) {
+  OwnerNotifier(ShardState state, int shard, long term) {
+    this.state = state;
     this.shard = shard;
     this.term = term;
   }
@@ -170,6 +177,13 @@ final class OwnerNotifier {
                             && step.getRecord().getInterruption() == INTERRUPTION_NONE)));
   }
 
+  /** Lets the owner load a task whose sleep is about to end. */
+  void announceTimer(Task task) {
+    if (task.isActive() && ordersByTerm(findOwner(task.getGroup()))) {
+      sendNotification(task, TaskNotification.newBuilder().setPrefetch(true));
+    }
+  }
+
   void announceDeferral(OpenStep step) {
     if (step.getTask().isActive()) {
       sendNotification(
@@ -180,11 +194,22 @@ final class OwnerNotifier {
   private void sendNotification(Task task, TaskNotification.Builder notification) {
     WorkerSession owner = findOwner(task.getGroup());
     if (owner != null) {
-      notification
-          .setExecution(buildExecutionId(task))
-          .setHistoryBytes(task.getProgress().getHistoryBytes());
+      ExecutionId execution = buildExecutionId(task);
+      notification.setExecution(execution).setHistoryBytes(task.getProgress().getHistoryBytes());
+      if (task.getUpdateStamp() != Messages.computeUpdateStamp(execution) && ordersByTerm(owner)) {
+        notification.setCheckpoint(buildCheckpoint(task, notification));
+      }
       owner.sendMessage(ServerMessage.newBuilder().setNotification(notification).build());
     }
+  }
+
+  private Checkpoint.Builder buildCheckpoint(Task task, TaskNotificationOrBuilder notification) {
+    Checkpoint.Builder checkpoint = Checkpoints.buildCheckpoint(state, task);
+    // The state already has the result that the notification announces.
+    return notification.hasCompleted()
+            && task.findOpenStep(notification.getCompleted().getStepIndex()) == null
+        ? checkpoint.setCompletedCount(checkpoint.getCompletedCount() - 1)
+        : checkpoint;
   }
 
   private long getVisibleTerm(Assignment assignment) {

@@ -40,6 +40,7 @@ public final class ShardLeader implements ApplyObserver {
   private final UpdateProposer updates;
   private final LoadTracker loads;
   private final TimerScheduler timers;
+  private final TaskPrefetcher prefetcher;
   private final SuspensionResumer resumer;
   private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
@@ -84,7 +85,7 @@ public final class ShardLeader implements ApplyObserver {
                 clock,
                 new EntryPacer(replica.environment().minimumCommitLatency())));
     context.proposals().raiseEntryFormat(state.getRecord().getFormatVersion());
-    owners = new OwnerNotifier(replica.settings().shard(), term);
+    owners = new OwnerNotifier(state, replica.settings().shard(), term);
     dispatcher = new CallDispatcher(context, owners, replica.outbox());
     assigner = new GroupAssigner(context, owners, dispatcher, workers);
     reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
@@ -93,6 +94,7 @@ public final class ShardLeader implements ApplyObserver {
     loads.setWorkers(workers);
     admission = new CommandAdmission(context, replica.admission());
     timers = new TimerScheduler(context, owners, dispatcher);
+    prefetcher = new TaskPrefetcher(context, owners);
     resumer = new SuspensionResumer(context, owners);
     inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
     inFlightCalls = new InFlightValidator(context, dispatcher, inheritedPermits);
@@ -209,6 +211,7 @@ public final class ShardLeader implements ApplyObserver {
         assigner.proposeTransfers();
         reconciliation.startDueActions();
         resumer.proposeRetries();
+        prefetcher.announceTimers(context.clock().getMillis());
       }
       timers.proposeDueCommands(context.clock().getMillis());
       if (context.lease().isRenewalRequested() && proposals.isIdle()) {

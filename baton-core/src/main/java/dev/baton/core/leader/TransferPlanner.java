@@ -1,30 +1,62 @@
 package dev.baton.core.leader;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.state.OwnershipGroup;
 import dev.baton.core.state.OwnershipTable;
+import dev.baton.protocol.GroupId;
+import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.GroupTransfer;
 import dev.baton.protocol.Limits;
-import dev.baton.protocol.TaskType;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the groups of one task type that need another owner, and spreads them over the workers.
+ * Selects the groups that need another owner, and spreads them over the workers. The new owner
+ * replays every task that it lacks, so groups that have a live owner move in steps.
  */
 final class TransferPlanner {
+  /** A step moves groups until they have this many tasks, so a small shard needs only one. */
+  static final int STEP_TASK_COUNT = 100;
+
+  /** A type's 16 groups must leave a draining worker well within its timeout of 20 s. */
+  static final Duration MIN_STEP_INTERVAL = Duration.ofMillis(500);
+
+  /** A new worker compiles its code meanwhile. See journal/worker-runtime.md. */
+  static final Duration MAX_STEP_INTERVAL = Duration.ofSeconds(2);
+
+  private static final Duration STEP_INTERVAL_PER_TASK = Duration.ofMillis(2);
+
+  /** A worker with a longer queue gets groups only from one whose queue is longer still. */
+  static final long MAX_TARGET_DELAY_MILLIS = 50;
+
   private final int shard;
   private final OwnerNotifier owners;
-  private final WorkerDirectory workers;
 
-  TransferPlanner(int shard, OwnerNotifier owners, WorkerDirectory workers) {
+  /**
+   * The workers that have lost groups with their session or a term, and may still have the tasks.
+   */
+  private final Map<GroupId, String> formerOwnerNames = new HashMap<>();
+
+  private long nextDrainNanos;
+  private long nextRebalanceNanos;
+
+  TransferPlanner(int shard, OwnerNotifier owners, long nowNanos) {
     this.shard = shard;
     this.owners = owners;
-    this.workers = workers;
+    nextDrainNanos = nowNanos;
+    nextRebalanceNanos = nowNanos;
   }
 
   record Transfer(OwnershipGroup group, @Nullable WorkerSession owner) {
@@ -43,35 +75,130 @@ final class TransferPlanner {
     }
   }
 
-  /** With {@code mayRebalance}, one group that has a live owner may move too. */
-  List<Transfer> planTransfers(TaskType type, List<OwnershipGroup> groups, boolean mayRebalance) {
-    List<WorkerSession> candidates = workers.findCandidates(type);
-    Multiset<WorkerSession> loads = HashMultiset.create();
-    groups.stream().map(owners::findOwner).filter(Objects::nonNull).forEach(loads::add);
+  List<Transfer> planTransfers(
+      Collection<List<OwnershipGroup>> groupsOfEachType, WorkerDirectory workers, long nowNanos) {
     List<Transfer> transfers = new ArrayList<>();
-    for (OwnershipGroup group : groups) {
-      WorkerSession owner = owners.findOwner(group);
-      WorkerSession target = selectLeastLoaded(candidates, loads);
-      boolean isTransferNeeded;
-      if (owner == null) {
-        isTransferNeeded =
-            target != null || (owners.findAssignment(group) == null && !group.isEmpty());
-      } else if (target == null || !workers.getSessions().contains(owner)) {
-        isTransferNeeded = true;
-      } else {
-        isTransferNeeded =
-            mayRebalance
-                && transfers.isEmpty()
-                && (!candidates.contains(owner) || loads.count(owner) > loads.count(target) + 1);
+    boolean mayDrain = nowNanos - nextDrainNanos >= 0;
+    boolean mayRebalance = nowNanos - nextRebalanceNanos >= 0;
+    int rebalancedTaskCount = 0;
+    for (List<OwnershipGroup> groups : groupsOfEachType) {
+      var plan = new TypePlan(groups, workers, transfers);
+      plan.assignGroupsWithoutOwner();
+      if (mayDrain && plan.moveGroups((owner, target) -> owner.isDraining()) > 0) {
+        nextDrainNanos = nowNanos + MIN_STEP_INTERVAL.toNanos();
       }
-      if (isTransferNeeded) {
-        transfers.add(new Transfer(group, target));
-        if (target != null) {
-          loads.add(target);
+      if (mayRebalance) {
+        rebalancedTaskCount += plan.moveGroups(plan::improvesBalance);
+      }
+    }
+    if (rebalancedTaskCount > 0) {
+      nextRebalanceNanos =
+          nowNanos
+              + Math.clamp(
+                  rebalancedTaskCount * STEP_INTERVAL_PER_TASK.toNanos(),
+                  MIN_STEP_INTERVAL.toNanos(),
+                  MAX_STEP_INTERVAL.toNanos());
+    }
+    return transfers;
+  }
+
+  void retainGroups(Collection<OwnershipGroup> groups) {
+    formerOwnerNames
+        .keySet()
+        .retainAll(groups.stream().map(group -> group.getRecord().getId()).collect(toSet()));
+  }
+
+  /** The decisions for the groups of one task type. */
+  private final class TypePlan {
+    private final WorkerDirectory workers;
+    private final List<WorkerSession> candidates;
+    private final Multiset<WorkerSession> loads = HashMultiset.create();
+    private final List<OwnershipGroup> remainingGroups;
+    private final List<Transfer> transfers;
+    private final int fairGroupCount;
+
+    TypePlan(List<OwnershipGroup> groups, WorkerDirectory workers, List<Transfer> transfers) {
+      this.workers = workers;
+      this.transfers = transfers;
+      candidates = workers.findCandidates(groups.getFirst().getType());
+      fairGroupCount = Math.ceilDiv(groups.size(), Math.max(1, candidates.size()));
+      groups.stream().map(owners::findOwner).filter(Objects::nonNull).forEach(loads::add);
+      remainingGroups = new ArrayList<>(groups);
+      remainingGroups.sort(Comparator.comparing(group -> findFormerOwner(group) == null));
+    }
+
+    /** A draining worker that has no successor gives up its groups at once too. */
+    void assignGroupsWithoutOwner() {
+      for (OwnershipGroup group : List.copyOf(remainingGroups)) {
+        WorkerSession owner = owners.findOwner(group);
+        boolean isTransferNeeded =
+            owner == null
+                ? !candidates.isEmpty()
+                    || (owners.findAssignment(group) == null && !group.isEmpty())
+                : candidates.isEmpty()
+                    || !(owner.isDraining() || workers.getSessions().contains(owner));
+        if (isTransferNeeded) {
+          addTransfer(group, selectTarget(group));
+          GroupRecord record = group.getRecord();
+          if (record.hasOwner()) {
+            formerOwnerNames.put(record.getId(), record.getOwner().getWorkerName());
+          }
         }
       }
     }
-    return transfers;
+
+    /** Takes one step, and returns the number of its tasks. An empty group counts as one. */
+    int moveGroups(BiPredicate<WorkerSession, WorkerSession> shouldMove) {
+      int taskCount = 0;
+      for (OwnershipGroup group : List.copyOf(remainingGroups)) {
+        WorkerSession owner = owners.findOwner(group);
+        WorkerSession target = taskCount < STEP_TASK_COUNT ? selectTarget(group) : null;
+        if (owner != null && target != null && shouldMove.test(owner, target)) {
+          addTransfer(group, target);
+          formerOwnerNames.remove(group.getRecord().getId());
+          taskCount += Math.max(1, group.getTaskCount());
+        }
+      }
+      return taskCount;
+    }
+
+    boolean improvesBalance(WorkerSession owner, WorkerSession target) {
+      return !owner.isDraining()
+          && (!candidates.contains(owner) || loads.count(owner) > loads.count(target) + 1)
+          && target.getQueueingDelayMillis()
+              <= Math.max(MAX_TARGET_DELAY_MILLIS, owner.getQueueingDelayMillis());
+    }
+
+    private @Nullable WorkerSession selectTarget(OwnershipGroup group) {
+      WorkerSession formerOwner = findFormerOwner(group);
+      return formerOwner != null ? formerOwner : selectLeastLoaded(candidates, loads);
+    }
+
+    /** Returns null unless that worker is a candidate with less than its share of the groups. */
+    private @Nullable WorkerSession findFormerOwner(OwnershipGroup group) {
+      GroupRecord record = group.getRecord();
+      WorkerSession owner = owners.findOwner(group);
+      String name =
+          owner == null && record.hasOwner()
+              ? record.getOwner().getWorkerName()
+              : formerOwnerNames.get(record.getId());
+      for (WorkerSession candidate : candidates) {
+        if (candidate.getHello().getWorkerName().equals(name)
+            && loads.count(candidate) < fairGroupCount) {
+          return candidate;
+        }
+      }
+      return null;
+    }
+
+    private void addTransfer(OwnershipGroup group, @Nullable WorkerSession target) {
+      remainingGroups.remove(group);
+      transfers.add(new Transfer(group, target));
+      loads.remove(owners.findOwner(group));
+      if (target != null) {
+        loads.add(target);
+      }
+    }
   }
 
   /** Ties are broken from a different index in each shard, so that all workers get groups. */

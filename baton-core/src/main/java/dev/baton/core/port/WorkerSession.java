@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 public interface WorkerSession {
   Hello getHello();
 
+  /** Returns whether the worker is stopping. It runs its groups until they have moved. */
+  default boolean isDraining() {
+    return false;
+  }
+
   /** Returns the delay that the worker reported with its last pong. */
   default long getQueueingDelayMillis() {
     return 0;

@@ -26,6 +26,10 @@ public final class OwnershipGroup {
     return record.getEpoch();
   }
 
+  public int getTaskCount() {
+    return taskCount;
+  }
+
   public boolean isEmpty() {
     return taskCount == 0;
   }

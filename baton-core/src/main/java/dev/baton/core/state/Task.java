@@ -53,6 +53,8 @@ public final class Task extends IntrusiveSet.Element {
   /** This task's part of {@link TaskTable#getLiveHistoryBytes}. */
   int countedHistoryBytes;
 
+  private long updateStamp;
+
   boolean isArchived;
 
   boolean isChangedByCommand;
@@ -118,6 +120,15 @@ public final class Task extends IntrusiveSet.Element {
 
   public long getStartedAtMillis() {
     return startedAtMillis;
+  }
+
+  /** Returns the {@code update_stamp} of a checkpoint. It is not stored, and so 0 after a load. */
+  public long getUpdateStamp() {
+    return updateStamp;
+  }
+
+  public void setUpdateStamp(long updateStamp) {
+    this.updateStamp = updateStamp;
   }
 
   public TaskHeader getHeader() {

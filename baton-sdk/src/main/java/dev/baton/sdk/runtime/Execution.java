@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.protocol.Checkpoint;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.LocalReport;
+import dev.baton.protocol.Messages;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskNotification;
@@ -38,22 +40,24 @@ final class Execution {
 
   private static final Duration END_POLL_INTERVAL = Duration.ofSeconds(1);
 
-  private final ExecutionId id;
   private final long initialHistoryBytes;
-  private final RuntimeSession session;
   private final RuntimeActivity activity;
   private final StepTable steps = new StepTable();
   private final UpdateBuffer updates;
   private final ExecutionThread thread;
   private @Nullable List<TaskNotification> notificationsDuringLoad = new ArrayList<>();
   private @Nullable ReplayedSetOrder setOrder;
+  private volatile ExecutionId id;
+  private volatile RuntimeSession session;
   private volatile boolean ended;
   private volatile long idleSinceNanos = System.nanoTime();
   private volatile long earliestResumeNanos;
+  private long historyId;
   private long latestHistoryBytes;
   private long retainedBytes;
   private int unwindCount;
   private boolean isEvicted;
+  private volatile boolean isDetached;
   private boolean awaitsPermit;
   private boolean isRunningLocalCode;
 
@@ -61,6 +65,7 @@ final class Execution {
     id = notification.getExecution();
     initialHistoryBytes = notification.getHistoryBytes();
     latestHistoryBytes = initialHistoryBytes;
+    historyId = notification.getCheckpoint().getHistoryId();
     this.session = session;
     this.activity = activity;
     updates = new UpdateBuffer(id, session.getSender());
@@ -108,6 +113,53 @@ final class Execution {
     return isEvicted;
   }
 
+  synchronized void setHistoryId(long historyId) {
+    this.historyId = historyId;
+  }
+
+  /** Returns whether the task has no owner in this worker, and waits for {@link #tryAdopt}. */
+  boolean isDetached() {
+    return isDetached;
+  }
+
+  /** Returns false unless a {@link Checkpoint} can later show that the task has not changed. */
+  synchronized boolean tryDetach(long nowNanos) {
+    isDetached = canAdopt();
+    if (isDetached && earliestResumeNanos - nowNanos < 0) {
+      earliestResumeNanos = nowNanos;
+    }
+    return isDetached;
+  }
+
+  /** Continues under the notification's ID, if a replay of the history would reach this state. */
+  synchronized boolean tryAdopt(TaskNotification notification, RuntimeSession newSession) {
+    ExecutionId newId = notification.getExecution();
+    Checkpoint checkpoint = notification.getCheckpoint();
+    if (!canAdopt()
+        || newId.getInstance() != id.getInstance()
+        || newId.getGeneration() != id.getGeneration()
+        || checkpoint.getHistoryId() != historyId
+        || checkpoint.getUpdateStamp() != updates.getUpdateStamp()
+        || checkpoint.getStepCount() != steps.getStepCount()
+        || checkpoint.getCompletedCount() != steps.getCompletedCount()) {
+      return false;
+    }
+    id = newId;
+    session = newSession;
+    isDetached = false;
+    updates.changeOwnership(newId, newSession.getSender());
+    return true;
+  }
+
+  private boolean canAdopt() {
+    return !ended
+        && thread.isBlocked()
+        && historyId != 0
+        && updates.getUpdateStamp() != 0
+        && steps.isDescribedByCounts()
+        && !Messages.isSample(id);
+  }
+
   /** Returns true until the execution has received a notification or has been started. */
   synchronized boolean isNew() {
     return getThread() == null
@@ -117,6 +169,10 @@ final class Execution {
 
   long getIdleSinceNanos() {
     return idleSinceNanos;
+  }
+
+  void restartIdleTime() {
+    idleSinceNanos = System.nanoTime();
   }
 
   @Nullable Thread getThread() {
@@ -150,6 +206,10 @@ final class Execution {
   boolean applyNotification(TaskNotification notification) {
     Thread resumedThread = null;
     synchronized (this) {
+      ExecutionId notifiedId = notification.getExecution();
+      if (notifiedId.getEpoch() != id.getEpoch() || notifiedId.getTerm() != id.getTerm()) {
+        return true; // Another session has adopted the execution since the caller's lookup.
+      }
       latestHistoryBytes = Math.max(latestHistoryBytes, notification.getHistoryBytes());
       if (notificationsDuringLoad != null) {
         notificationsDuringLoad.add(notification);
@@ -187,6 +247,13 @@ final class Execution {
   /** Returns the rest of a sleep. Any other wait is expected to last as long again as it has. */
   long estimateRemainingWaitNanos(long nowNanos) {
     return Math.abs(earliestResumeNanos - nowNanos);
+  }
+
+  /**
+   * Returns how long a detached execution has been due, or since it was detached if that is later.
+   */
+  long getOverdueNanos(long nowNanos) {
+    return nowNanos - earliestResumeNanos;
   }
 
   synchronized boolean discardIfBlockedBefore(long timeNanos) {

@@ -2,7 +2,9 @@ package dev.baton.sdk.runtime;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.Messages;
 import dev.baton.protocol.TaskNotification;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,14 +25,29 @@ final class ExecutionCache {
   /** Notifications that were sent before the last update applied must not load the task again. */
   private static final Duration FINISHED_RETENTION = Duration.ofSeconds(5);
 
+  /** A detached task that is this late has continued on another worker. */
+  static final Duration DETACHED_RETENTION = Duration.ofSeconds(30);
+
+  /**
+   * Marking a task for this long costs as much as its replay, in a large cache. See
+   * journal/worker-runtime.md.
+   */
+  static final Duration MAX_CACHED_WAIT = Duration.ofMinutes(10);
+
+  /** Each sweep visits all executions. */
+  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(10);
+
   /** Each eviction ranks all executions, so it also frees this fraction of the limit. */
   private static final double EVICTION_BATCH_FRACTION = 0.03;
 
   /** The optimizing compiler's threshold for a method that runs once in each replay. */
   static final int WARM_UP_REPLAY_COUNT = 5_000;
 
-  /** With fewer tasks, a takeover loads too few at once to need compiled code. */
-  static final int MIN_WARM_UP_CACHE_SIZE = 20_000;
+  /**
+   * Fewer tasks cost the collector little, and a takeover loads too few at once to need compiled
+   * code.
+   */
+  static final int LARGE_CACHE_SIZE = 20_000;
 
   private static final Comparator<ExecutionId> ID_ORDER =
       Comparator.comparingLong(ExecutionId::getInstance)
@@ -58,25 +75,42 @@ final class ExecutionCache {
   private final long limitBytes;
 
   private final Map<String, Execution> executionsByTaskId = new HashMap<>();
+
+  /** Lacks the detached executions. */
   private final SetMultimap<Ownership, Execution> executionsByOwnership = HashMultimap.create();
+
   private boolean isWarmUpSampleTaken;
+  private long nextSweepNanos = System.nanoTime();
 
   ExecutionCache(RuntimeActivity activity, long limitBytes) {
     this.activity = activity;
     this.limitBytes = limitBytes;
   }
 
-  /** Returns the execution with this ID, replacing an older one, or null if it is superseded. */
+  /**
+   * Returns the execution with this ID, or null if it is superseded. An older one is adopted if the
+   * task has not changed, and otherwise replaced.
+   */
   synchronized @Nullable Execution getOrCreateExecution(
       TaskNotification notification, RuntimeSession session) {
     ExecutionId id = notification.getExecution();
     Execution current = executionsByTaskId.get(id.getTaskId());
     if (current != null) {
-      int order = ID_ORDER.compare(id, current.getId());
+      // A detached execution may be of a cluster that has since been restored or replaced.
+      int order =
+          current.isDetached() && !Messages.isSample(id)
+              ? 1
+              : ID_ORDER.compare(id, current.getId());
       if (order < 0) {
         return null;
       }
       if (order == 0 && current.getSession().equals(session)) {
+        return current;
+      }
+      executionsByOwnership.remove(new Ownership(current), current);
+      if (current.tryAdopt(notification, session)) {
+        executionsByOwnership.put(new Ownership(current), current);
+        activity.metrics.adoptionCount.increment();
         return current;
       }
       discardExecution(current);
@@ -94,24 +128,60 @@ final class ExecutionCache {
   }
 
   /** Releases the monitor between executions, so that other sessions keep running. */
-  void discardExecutions(Predicate<Ownership> isRevoked) {
-    listExecutions(isRevoked).forEach(this::discardExecution);
+  void revokeExecutions(Predicate<Ownership> isRevoked) {
+    long nowNanos = System.nanoTime();
+    for (Execution execution : listExecutions(isRevoked)) {
+      synchronized (this) {
+        var ownership = new Ownership(execution);
+        if (isRevoked.test(ownership)
+            && executionsByOwnership.remove(ownership, execution)
+            && !execution.tryDetach(nowNanos)) {
+          discardExecution(execution);
+        }
+      }
+    }
   }
 
-  /** Removes finished executions, and idle ones if the limit is exceeded. */
+  void discardAllExecutions() {
+    listExecutions().forEach(this::discardExecution);
+  }
+
+  /** Removes finished and obsolete executions, and idle ones if the limit is exceeded. */
   void evictExecutions(long nowNanos) {
     removeFinishedExecutions(nowNanos);
     long blockedBeforeNanos = nowNanos - MIN_IDLE_DURATION.toNanos();
     evictForWarmUp(blockedBeforeNanos);
+    if (nowNanos - nextSweepNanos >= 0) {
+      nextSweepNanos = nowNanos + SWEEP_INTERVAL.toNanos();
+      sweepExecutions(blockedBeforeNanos, nowNanos);
+    }
     if (activity.estimateCacheBytes() <= limitBytes) {
       return;
     }
     long targetBytes = (long) (limitBytes * (1 - EVICTION_BATCH_FRACTION));
     Queue<EvictionCandidate> candidates = rankExecutions(blockedBeforeNanos, nowNanos);
     while (activity.estimateCacheBytes() > targetBytes && !candidates.isEmpty()) {
-      if (tryEvictExecution(candidates.remove().execution(), blockedBeforeNanos)) {
-        activity.metrics.evictionCount.increment();
+      evictExecution(candidates.remove().execution(), blockedBeforeNanos);
+    }
+  }
+
+  private void sweepExecutions(long blockedBeforeNanos, long nowNanos) {
+    List<Execution> executions = listExecutions();
+    boolean isLarge = executions.size() >= LARGE_CACHE_SIZE;
+    for (Execution execution : executions) {
+      if (execution.isDetached()
+          && execution.getOverdueNanos(nowNanos) > DETACHED_RETENTION.toNanos()) {
+        tryEvictExecution(execution, blockedBeforeNanos);
+      } else if (isLarge
+          && execution.estimateRemainingWaitNanos(nowNanos) > MAX_CACHED_WAIT.toNanos()) {
+        evictExecution(execution, blockedBeforeNanos);
       }
+    }
+  }
+
+  private void evictExecution(Execution execution, long blockedBeforeNanos) {
+    if (tryEvictExecution(execution, blockedBeforeNanos) && !execution.isDetached()) {
+      activity.metrics.evictionCount.increment();
     }
   }
 
@@ -125,7 +195,7 @@ final class ExecutionCache {
   }
 
   private synchronized List<Execution> takeWarmUpSample(long blockedBeforeNanos) {
-    if (isWarmUpSampleTaken || executionsByTaskId.size() < MIN_WARM_UP_CACHE_SIZE) {
+    if (isWarmUpSampleTaken || executionsByTaskId.size() < LARGE_CACHE_SIZE) {
       return List.of();
     }
     isWarmUpSampleTaken = true;
@@ -137,20 +207,20 @@ final class ExecutionCache {
 
   /** Ranks outside the monitor, which every notification needs. */
   private Queue<EvictionCandidate> rankExecutions(long blockedBeforeNanos, long nowNanos) {
-    List<Execution> executions;
-    synchronized (this) {
-      executions = new ArrayList<>(executionsByTaskId.values());
-    }
     return new PriorityQueue<>(
-        executions.stream()
+        listExecutions().stream()
             .filter(execution -> execution.isBlockedBefore(blockedBeforeNanos))
             .map(
                 execution ->
                     new EvictionCandidate(
-                        execution, execution.estimateRemainingWaitNanos(nowNanos)))
+                        execution,
+                        execution.isDetached()
+                            ? Long.MAX_VALUE
+                            : execution.estimateRemainingWaitNanos(nowNanos)))
             .toList());
   }
 
+  @CanIgnoreReturnValue
   private synchronized boolean tryEvictExecution(Execution execution, long blockedBeforeNanos) {
     boolean isIdle = execution.discardIfBlockedBefore(blockedBeforeNanos);
     if (isIdle) {
@@ -165,6 +235,10 @@ final class ExecutionCache {
         && nowNanos - finished.element().getIdleSinceNanos() > FINISHED_RETENTION.toNanos()) {
       discardExecution(finished.remove());
     }
+  }
+
+  private synchronized List<Execution> listExecutions() {
+    return new ArrayList<>(executionsByTaskId.values());
   }
 
   private synchronized List<Execution> listExecutions(Predicate<Ownership> filter) {

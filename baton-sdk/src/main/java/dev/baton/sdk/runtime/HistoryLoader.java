@@ -4,9 +4,11 @@ import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.WorkerMessage;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +23,14 @@ final class HistoryLoader {
    */
   static final long WINDOW_BYTES = 32 << 20;
 
+  /** A task that is not due yet is loaded only below this, so that it delays none that is. */
+  static final long PREFETCH_WINDOW_BYTES = 1 << 20;
+
   private static final long MIN_LOAD_BYTES = 16 << 10;
 
   private final Consumer<WorkerMessage> sender;
   private final Queue<Execution> waitingExecutions = new ArrayDeque<>();
+  private final SequencedSet<Execution> prefetchedExecutions = new LinkedHashSet<>();
   private final Map<ExecutionId, Execution> requestedExecutions = new HashMap<>();
   private long activeBytes;
 
@@ -32,9 +38,17 @@ final class HistoryLoader {
     this.sender = sender;
   }
 
-  synchronized void enqueueLoad(Execution execution) {
-    waitingExecutions.add(execution);
+  synchronized void enqueueLoad(Execution execution, boolean isDue) {
+    (isDue ? waitingExecutions : prefetchedExecutions).add(execution);
     sendRequests();
+  }
+
+  /** Records that the task is due, in case that its prefetch is still waiting. */
+  synchronized void promoteLoad(Execution execution) {
+    if (!prefetchedExecutions.isEmpty() && prefetchedExecutions.remove(execution)) {
+      execution.restartIdleTime();
+      enqueueLoad(execution, /* isDue= */ true);
+    }
   }
 
   synchronized void requestIsolatedLoad(Execution execution) {
@@ -71,6 +85,10 @@ final class HistoryLoader {
   private void sendRequests() {
     while (activeBytes < WINDOW_BYTES && !waitingExecutions.isEmpty()) {
       Execution execution = waitingExecutions.remove();
+      sendRequest(execution, WorkerMessage.newBuilder().setLoad(execution.getId()));
+    }
+    while (activeBytes < PREFETCH_WINDOW_BYTES && !prefetchedExecutions.isEmpty()) {
+      Execution execution = prefetchedExecutions.removeFirst();
       sendRequest(execution, WorkerMessage.newBuilder().setLoad(execution.getId()));
     }
   }

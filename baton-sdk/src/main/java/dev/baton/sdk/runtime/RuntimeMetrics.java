@@ -15,6 +15,7 @@ final class RuntimeMetrics {
 
   final LongAdder cachedTaskCount = new LongAdder();
   final LongAdder replayCount = new LongAdder();
+  final LongAdder adoptionCount = new LongAdder();
   final LongAdder loadNanos = new LongAdder();
   final LongAdder evictionCount = new LongAdder();
   final LongAdder suspensionCount = new LongAdder();
@@ -43,6 +44,10 @@ final class RuntimeMetrics {
             "How long tasks wait for a thread or for their load to be requested.",
             this::computeQueueingDelaySeconds),
         createCounter("replays", "Histories that were loaded and replayed.", replayCount::sum),
+        createCounter(
+            "adoptions",
+            "Tasks that continued in a new epoch without a replay.",
+            adoptionCount::sum),
         createCounter(
             "load_seconds",
             "The time from a task's wake-up to the start of its replay.",

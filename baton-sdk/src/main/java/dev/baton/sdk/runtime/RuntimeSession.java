@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Dispatches one session's task messages. Its executions end when it is closed. */
+/** Dispatches one session's task messages. Its executions end or are detached when it is closed. */
 public final class RuntimeSession implements AutoCloseable {
   /** Above this backlog of inputs, a start is dropped from memory and loaded like a woken task. */
   private static final int MAX_QUEUED_START_BYTES = 64 << 20;
@@ -65,7 +65,7 @@ public final class RuntimeSession implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     metrics.queueingDelayNanosBySession.remove(this);
-    cache.discardExecutions(ownership -> ownership.session().equals(this));
+    cache.revokeExecutions(ownership -> ownership.session().equals(this));
   }
 
   /** Returns how long tasks wait for a carrier thread or for room in the window of loads. */
@@ -134,9 +134,11 @@ public final class RuntimeSession implements AutoCloseable {
     } else if (!execution.applyNotification(notification)) {
       reloadExecution(execution);
     } else if (isNew) {
-      loader.enqueueLoad(execution);
+      loader.enqueueLoad(execution, /* isDue= */ !notification.hasPrefetch());
     } else if (execution.isEvicted()) {
       handleNotification(notification); // The eviction followed the lookup, so load the task.
+    } else if (!notification.hasPrefetch()) {
+      loader.promoteLoad(execution);
     }
   }
 
@@ -198,6 +200,7 @@ public final class RuntimeSession implements AutoCloseable {
   /** Runs on the execution's thread, because all messages of the session share one thread. */
   private @Nullable RecordedHistory parseHistory(Execution execution, TaskHistory message) {
     loader.finishLoad(execution);
+    execution.setHistoryId(message.getHistoryId());
     metrics.replayCount.increment();
     metrics.loadNanos.add(System.nanoTime() - execution.getIdleSinceNanos());
     try {
@@ -237,7 +240,7 @@ public final class RuntimeSession implements AutoCloseable {
 
   private void handleRevocation(EpochsRevoked revoked) {
     Set<Long> epochs = Set.copyOf(revoked.getEpochsList());
-    cache.discardExecutions(
+    cache.revokeExecutions(
         ownership ->
             ownership.session().equals(this)
                 && ownership.shard() == revoked.getShard()

@@ -18,6 +18,7 @@ final class Step {
   private @Nullable StepResult lateSuccess;
   private volatile int commitOrder = Integer.MAX_VALUE;
   private final boolean isForwardEffect;
+  private final boolean isCompensation;
   private boolean isCompensable;
   private volatile boolean isDetached;
   private volatile boolean isDeferred;
@@ -30,8 +31,8 @@ final class Step {
     long sleepMillis =
         definition.getKind() == StepKind.STEP_KIND_SLEEP ? definition.getDurationMillis() : 0;
     earliestEndNanos = System.nanoTime() + MILLISECONDS.toNanos(sleepMillis);
-    isForwardEffect =
-        definition.getKind() == StepKind.STEP_KIND_EFFECT && !definition.getCompensation();
+    isCompensation = definition.getCompensation();
+    isForwardEffect = definition.getKind() == StepKind.STEP_KIND_EFFECT && !isCompensation;
   }
 
   String getName() {
@@ -45,6 +46,11 @@ final class Step {
 
   boolean isLocal() {
     return isLocal;
+  }
+
+  /** A compensation can also be deferred, and a local effect permitted or resent. */
+  boolean changesOnlyByItsResult() {
+    return !isLocal && !isCompensation;
   }
 
   /** Returns null unless the step is an effect that the worker runs. */

@@ -124,6 +124,17 @@ final class StepTable {
     return uncommittedCount == 0;
   }
 
+  /** Returns whether the counts of steps and results reveal every change of the history. */
+  boolean isDescribedByCounts() {
+    for (int index = firstPendingIndex; index < stepCount; index++) {
+      Step step = pendingSteps[index];
+      if (step != null && !step.changesOnlyByItsResult()) {
+        return false;
+      }
+    }
+    return isCommitted();
+  }
+
   List<Step> listStepsWithRequiredOutcome() {
     return Arrays.stream(pendingSteps)
         .filter(step -> step != null && !step.isCompleted() && step.isOutcomeRequired())

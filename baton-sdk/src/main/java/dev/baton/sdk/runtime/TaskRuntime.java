@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
 /** The executions of one worker, across all its sessions. */
-public final class TaskRuntime {
+public final class TaskRuntime implements AutoCloseable {
   private final RuntimeSettings settings;
   private final TaskRegistry registry;
   private final InstantSource clock;
@@ -92,6 +92,12 @@ public final class TaskRuntime {
   /** Called for each frame from a server, before its messages are handled. */
   public void recordFrame(int messageCount) {
     carrierLimit.recordFrame(messageCount);
+  }
+
+  /** Ends the executions that closed sessions have left. */
+  @Override
+  public void close() {
+    cache.discardAllExecutions();
   }
 
   List<Execution> listRunningExecutions() {

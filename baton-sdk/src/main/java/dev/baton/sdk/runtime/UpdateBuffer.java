@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.LocalReport;
+import dev.baton.protocol.Messages;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepRules;
@@ -18,16 +19,30 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps that an execution has not yet sent. Guarded by the execution's monitor. */
 final class UpdateBuffer {
-  private final ExecutionId executionId;
-  private final Consumer<WorkerMessage> sender;
+  private ExecutionId executionId;
+  private Consumer<WorkerMessage> sender;
   private TaskUpdate.@Nullable Builder update;
   private int byteCount;
   private int maxStepCount = Limits.MAX_STEP_COUNT;
   private boolean hasSentUpdate;
+  private long updateStamp;
 
   UpdateBuffer(ExecutionId executionId, Consumer<WorkerMessage> sender) {
     this.executionId = executionId;
     this.sender = sender;
+  }
+
+  void changeOwnership(ExecutionId executionId, Consumer<WorkerMessage> sender) {
+    this.executionId = executionId;
+    this.sender = sender;
+  }
+
+  /**
+   * Returns the stamp that, with the step count, proves that every update is applied. Returns 0 if
+   * the loss of the last update would change neither.
+   */
+  long getUpdateStamp() {
+    return update == null ? updateStamp : 0;
   }
 
   void setMaxStepCount(int maxStepCount) {
@@ -106,6 +121,9 @@ final class UpdateBuffer {
   void flush() {
     if (update != null) {
       sender.accept(WorkerMessage.newBuilder().setUpdate(update).build());
+      boolean isProvable =
+          update.getStepsCount() > 0 || (!hasSentUpdate && StepRules.isEmptyUpdate(update));
+      updateStamp = isProvable ? Messages.computeUpdateStamp(executionId) : 0;
       hasSentUpdate |= !StepRules.requestsLocalPermit(update);
       update = null;
       byteCount = 0;

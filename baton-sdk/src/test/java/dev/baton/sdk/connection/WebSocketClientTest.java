@@ -15,6 +15,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.SelfSignedCertificate;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.ProxySelector;
@@ -57,6 +58,7 @@ class WebSocketClientTest {
   }
 
   @Test
+  @SuppressWarnings("removal") // Its replacement is a further dependency, for this test alone.
   void acceptsACertificateOnlyForItsHostName() throws IOException {
     var certificate = SelfSignedCertificate.create("localhost");
     var options =
@@ -98,7 +100,8 @@ class WebSocketClientTest {
                                   }));
             });
     ProxySelector original = ProxySelector.getDefault();
-    ProxySelector.setDefault(ProxySelector.of(new InetSocketAddress("127.0.0.1", proxyPort)));
+    ProxySelector.setDefault(
+        ProxySelector.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), proxyPort)));
     try (Socket socket = connect(ClusterEndpoint.of("http://baton.invalid:7100"))) {
       assertEcho(socket, 1_000);
     } finally {

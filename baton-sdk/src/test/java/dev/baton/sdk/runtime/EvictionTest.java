@@ -61,6 +61,32 @@ class EvictionTest extends RuntimeFixture {
     assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(ID);
   }
 
+  @Test
+  void evictsALongWaitFromALargeCacheThatHasRoom() {
+    closeSession();
+    openSession(
+        (context, input) -> context.startSleep("delay", Duration.parse(input)).get(),
+        /* cacheLimitBytes= */ Long.MAX_VALUE);
+    Duration longWait = ExecutionCache.MAX_CACHED_WAIT.plusMinutes(5);
+    var shortSleep = SPECIFICATION.toBuilder().setInput(Payloads.encodeValue("PT2M"));
+    for (int index = 0; index < ExecutionCache.LARGE_CACHE_SIZE; index++) {
+      sendNotification(
+          createId("short-" + index), notification -> notification.setStarted(shortSleep));
+    }
+    runtime.runMaintenance(System.nanoTime()); // Takes the warm-up sample while no task is idle.
+    startWaitingTask(ID, longWait.toString());
+    startWaitingTask(OTHER_ID, "PT2M");
+
+    runtime.runMaintenance(System.nanoTime() + Duration.ofMinutes(1).toNanos());
+
+    completeStep(ID, 0);
+    completeStep(OTHER_ID, 0);
+    assertThat(takeMessages())
+        .filteredOn(WorkerMessage::hasLoad)
+        .extracting(WorkerMessage::getLoad)
+        .containsExactly(ID);
+  }
+
   private void startWaitingTask(ExecutionId id, String input) {
     var specification = SPECIFICATION.toBuilder().setInput(Payloads.encodeValue(input));
     sendNotification(id, notification -> notification.setStarted(specification));

@@ -134,4 +134,24 @@ class HistoryLoadTest extends RuntimeFixture {
     revokeEpoch(ID.getEpoch());
     assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(successorId);
   }
+
+  @Test
+  void prefetchesBehindDueTasksUntilTheTaskIsDueItself() {
+    openSession(RuntimeFixture::sleepTwice);
+    long dueCount = HistoryLoader.PREFETCH_WINDOW_BYTES / HISTORY_BYTES;
+    for (int index = 0; index < dueCount; index++) {
+      wakeTask(createId("due-" + index));
+    }
+    takeMessages();
+    ExecutionId laterId = createId("later");
+    sendNotification(ID, notification -> notification.setPrefetch(true));
+    sendNotification(laterId, notification -> notification.setPrefetch(true));
+    assertThat(takeMessages()).isEmpty();
+
+    completeStep(ID, 0);
+    assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(ID);
+
+    sendHistory(TaskHistory.newBuilder().setExecution(createId("due-0")));
+    assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(laterId);
+  }
 }

@@ -15,7 +15,7 @@ class ReplayWarmUpTest extends RuntimeFixture {
   void replaysOneSampleWhenTheCacheFirstBecomesLarge() {
     openSession(RuntimeFixture::sleepTwice, /* cacheLimitBytes= */ Long.MAX_VALUE);
 
-    startIdleTasks(ExecutionCache.MIN_WARM_UP_CACHE_SIZE);
+    startIdleTasks(ExecutionCache.LARGE_CACHE_SIZE);
     startIdleTasks(ExecutionCache.WARM_UP_REPLAY_COUNT);
 
     assertThat(resumeTasksAndCountLoads()).isEqualTo(ExecutionCache.WARM_UP_REPLAY_COUNT);

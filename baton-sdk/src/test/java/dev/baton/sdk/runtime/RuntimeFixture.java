@@ -48,6 +48,7 @@ abstract class RuntimeFixture {
   @AfterEach
   void closeSession() {
     session.close();
+    runtime.close();
   }
 
   static ExecutionId createId(String taskId) {

@@ -57,7 +57,7 @@ final class WorkerConnection implements WorkerSession {
   private volatile @Nullable Hello hello;
   private volatile boolean closed;
   private volatile long queueingDelayMillis;
-  private boolean draining;
+  private volatile boolean draining;
   private Future<?> timer = Futures.immediateVoidFuture();
   private int windowBytes;
 
@@ -98,6 +98,11 @@ final class WorkerConnection implements WorkerSession {
   @Override
   public Hello getHello() {
     return requireNonNull(hello);
+  }
+
+  @Override
+  public boolean isDraining() {
+    return draining && !closed;
   }
 
   @Override
@@ -292,9 +297,15 @@ final class WorkerConnection implements WorkerSession {
     }
     closed = true;
     outboundQueue.discardMessages();
-    endpoint.removeSession(this);
+    if (hello != null) {
+      endpoint.removeSession(this);
+    }
     // The worker closes the connection. A close with unread input would discard the reason.
-    replaceTimer(CLOSE_TIMEOUT, channel::close);
+    replaceTimer(
+        CLOSE_TIMEOUT,
+        () -> {
+          var _ = channel.close();
+        });
     var _ =
         channel.writeAndFlush(
             new CloseWebSocketFrame(

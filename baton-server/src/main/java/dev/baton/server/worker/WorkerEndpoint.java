@@ -76,9 +76,9 @@ public final class WorkerEndpoint implements Handler<RoutingContext>, AutoClosea
     shards.setWorkers(List.copyOf(sessions));
   }
 
+  /** Called when a session starts to drain and when it ends, for both of which groups must move. */
   synchronized void removeSession(WorkerSession session) {
-    if (sessions.remove(session)) {
-      shards.setWorkers(List.copyOf(sessions));
-    }
+    sessions.remove(session);
+    shards.setWorkers(List.copyOf(sessions));
   }
 }
