@@ -12,6 +12,7 @@ import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.config.StatusQueryConfig;
 import dev.baton.gateway.limit.ClusterRateLimits;
+import dev.baton.gateway.limit.LimitedPermit;
 import dev.baton.gateway.limit.RateShare;
 import dev.baton.gateway.limit.RequestLimiter;
 import dev.baton.gateway.spi.ProviderReply;
@@ -121,14 +122,16 @@ final class ProviderAdmission {
             && current.getPolicy().strategy() == ReconciliationStrategy.AUTO;
     current.queryStatus(
         effectKey,
-        () -> {
-          SendPermit.Decision decision = ticket.tryConsume(permit);
-          boolean isExpired =
-              isOptional && System.nanoTime() - startedAtNanos > OPTIONAL_QUERY_TIMEOUT_NANOS;
-          return decision == SendPermit.Decision.HOLD && isExpired
-              ? SendPermit.Decision.DROP
-              : decision;
-        },
+        new LimitedPermit(
+            ticket,
+            () -> {
+              SendPermit.Decision decision = ticket.tryConsume(permit);
+              boolean isExpired =
+                  isOptional && System.nanoTime() - startedAtNanos > OPTIONAL_QUERY_TIMEOUT_NANOS;
+              return decision == SendPermit.Decision.HOLD && isExpired
+                  ? SendPermit.Decision.DROP
+                  : decision;
+            }),
         (result, reply) -> {
           ticket.finishRequest();
           if (ticket.wasSent()) {
@@ -195,7 +198,9 @@ final class ProviderAdmission {
       markUsed();
       slot.recordStart();
       SendPermit limitedPermit =
-          ticket == null ? permit : () -> requireNonNull(ticket).tryConsume(permit);
+          ticket == null
+              ? permit
+              : new LimitedPermit(ticket, () -> requireNonNull(ticket).tryConsume(permit));
       reservedClient.sendCall(
           call,
           limitedPermit,

@@ -12,11 +12,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.limit.RateCoordinatorClient;
 import dev.baton.protocol.AttemptResult;
+import io.vertx.core.Vertx;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -159,6 +162,32 @@ class ProviderLimitsTest {
     assertThat(System.nanoTime() - queriesStartedAtNanos).isGreaterThan(SECONDS.toNanos(1));
     assertThat(provider.arrivals).hasSize(2 * limit + 3);
     assertThat(provider.arrivals.getLast().request().path()).isEqualTo("/effects/" + KEY);
+  }
+
+  @Test
+  void holdsRateLimitAtSlowHttp2ProviderThatStopsReading() {
+    int limit = 40;
+    fixture.configureProvider(
+        provider.getUrl(), "http_version: '2'", "max_calls_per_second: " + limit);
+    List<Long> arrivedAtNanos = new CopyOnWriteArrayList<>();
+    provider.setHandler(
+        arrival -> {
+          arrivedAtNanos.add(System.nanoTime());
+          Vertx.currentContext().owner().setTimer(300, _ -> arrival.sendReply(200, "{}"));
+          if (arrivedAtNanos.size() == 3 * limit) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(600));
+          }
+        });
+
+    Stream.generate(() -> fixture.startCall("/holds", VALID_PERMIT))
+        .limit(5L * limit)
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    for (int index = limit; index < arrivedAtNanos.size(); index++) {
+      assertThat(arrivedAtNanos.get(index) - arrivedAtNanos.get(index - limit))
+          .isGreaterThanOrEqualTo(SECONDS.toNanos(1));
+    }
   }
 
   @Test

@@ -9,6 +9,8 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.SendPermit;
+import dev.baton.gateway.limit.LimitedPermit;
+import dev.baton.gateway.limit.RateShare;
 import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
@@ -76,6 +78,10 @@ final class Exchange {
 
   SendPermit.Decision tryConsumePermit() {
     return permit.tryConsume();
+  }
+
+  RateShare.@Nullable Ticket findRateTicket() {
+    return permit instanceof LimitedPermit limited ? limited.ticket() : null;
   }
 
   /** Returns the request, once, and starts the request timeout. */

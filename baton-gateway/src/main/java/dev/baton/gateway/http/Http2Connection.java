@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Ints;
+import dev.baton.gateway.limit.RateShare;
 import dev.baton.gateway.spi.OutboundRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -54,6 +55,7 @@ final class Http2Connection extends HttpConnection {
   private final Http2ConnectionHandler codec;
   private final ChannelHandlerContext codecContext;
   private final PingSchedule pings = new PingSchedule();
+  private final ArrivalTracker arrivals = new ArrivalTracker();
   private final int maxStreamCount;
   private final Set<Integer> unrepeatableStreamIds = new HashSet<>();
   // They have timed out without a reset, and still count toward the server's stream limit.
@@ -99,6 +101,7 @@ final class Http2Connection extends HttpConnection {
     codec.connection().addListener(listener);
     requestEndKey = codec.connection().newKey();
     EmptyFlushFilter.installHandler(channel);
+    arrivals.recordProbe(0, System.nanoTime());
     codecContext = channel.pipeline().addLast(codec, this).context(codec);
   }
 
@@ -156,6 +159,10 @@ final class Http2Connection extends HttpConnection {
       unrepeatableStreamIds.add(streamId);
     }
     pings.recordRequest(nowNanos);
+    RateShare.Ticket ticket = exchange.findRateTicket();
+    if (ticket != null) {
+      arrivals.addRequest(streamId, ticket);
+    }
     int bodyBytes = request.body().size();
     Http2Headers headers =
         new DefaultHttp2Headers(false)
@@ -235,10 +242,11 @@ final class Http2Connection extends HttpConnection {
   }
 
   private void sendProbeIfDue(long nowNanos) {
-    PingSchedule.Probe probe = pings.startProbeIfDue(nowNanos);
+    PingSchedule.Probe probe = pings.startProbeIfDue(nowNanos, arrivals.needsProbe());
     if (probe == PingSchedule.Probe.NONE) {
       return;
     }
+    arrivals.recordProbe(codec.connection().local().lastStreamCreated(), nowNanos);
     var _ =
         probe == PingSchedule.Probe.PING
             ? codec.encoder().writePing(codecContext, false, nowNanos, channel.newPromise())
@@ -382,6 +390,7 @@ final class Http2Connection extends HttpConnection {
       boolean startsReply = statusCode >= 200;
       if (startsReply) {
         pings.recordReply();
+        arrivals.recordReply(streamId);
         repliesSinceResetCount++;
         highestAnsweredStreamId = Math.max(highestAnsweredStreamId, streamId);
       }
@@ -425,6 +434,12 @@ final class Http2Connection extends HttpConnection {
     @Override
     public void onPingAckRead(ChannelHandlerContext context, long data) {
       pings.recordPingAcknowledgement();
+      arrivals.recordAcknowledgement(System.nanoTime());
+    }
+
+    @Override
+    public void onSettingsAckRead(ChannelHandlerContext context) {
+      arrivals.recordAcknowledgement(System.nanoTime());
     }
 
     @Override

@@ -59,10 +59,11 @@ final class PingSchedule {
     hasRequestSincePing = false;
   }
 
-  Probe startProbeIfDue(long nowNanos) {
+  /** With {@code isUrgent} a probe needs no preceding silence. */
+  Probe startProbeIfDue(long nowNanos, boolean isUrgent) {
     if (!hasRequestSincePing
         || awaitingRead
-        || getSilenceNanos(nowNanos) <= PING_AFTER_SILENCE_NANOS) {
+        || (!isUrgent && getSilenceNanos(nowNanos) <= PING_AFTER_SILENCE_NANOS)) {
       return Probe.NONE;
     }
     pingSentAtNanos = nowNanos;

@@ -1,6 +1,7 @@
 package dev.baton.gateway.limit;
 
 import static dev.baton.gateway.limit.RateCoordinatorClient.COORDINATOR_COUNT;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.HashMultiset;
@@ -80,6 +81,26 @@ public final class RateShare {
           waitingTaskIds.remove(taskId);
         }
         return decision;
+      }
+    }
+
+    /**
+     * Announces {@link #confirmArrival} for the request that was just sent. Returns whether the
+     * provider's replies are usually too late for that, so that a probe is needed.
+     */
+    public boolean awaitArrival() {
+      synchronized (RateShare.this) {
+        return requireNonNull(sent).lease().window.awaitArrival(sent.entry());
+      }
+    }
+
+    /** The provider has read the request, as a message with this minimum round trip has shown. */
+    public void confirmArrival(long roundTripNanos) {
+      synchronized (RateShare.this) {
+        requireNonNull(sent)
+            .lease()
+            .window
+            .confirmArrival(sent.entry(), clock.getNanos() - roundTripNanos);
       }
     }
 

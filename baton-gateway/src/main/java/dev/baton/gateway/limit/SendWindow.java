@@ -9,7 +9,8 @@ import com.google.common.collect.TreeMultiset;
 /**
  * The requests that a provider may still count toward its limit for one second.
  *
- * <p>A request is assumed to arrive within a margin after its write. At a provider that usually
+ * <p>Where the connection can confirm a request's arrival, it counts until one second after that.
+ * Otherwise it is assumed to arrive within a margin after its write. At a provider that usually
  * answers within that margin, a late reply may mean a late arrival, so the request counts until one
  * second after its reply. At a slower provider that rule would waste much of the limit.
  */
@@ -24,7 +25,16 @@ final class SendWindow {
   /** The shortest time for which a request counts. */
   static final long WINDOW_NANOS = SECOND_NANOS + ARRIVAL_MARGIN_NANOS;
 
-  record Entry(long sentAtNanos, long expiresAtNanos) {}
+  static final class Entry {
+    private final long sentAtNanos;
+    private long expiresAtNanos;
+    private boolean awaitsArrival;
+    private boolean hasArrived;
+
+    private Entry(long sentAtNanos) {
+      this.sentAtNanos = sentAtNanos;
+    }
+  }
 
   private final TreeMultiset<Long> expiryTimesNanos =
       TreeMultiset.create((first, second) -> Long.signum(first - second));
@@ -36,17 +46,31 @@ final class SendWindow {
   }
 
   Entry addRequest(long nowNanos) {
-    var entry =
-        new Entry(nowNanos, nowNanos + (isUsuallyFast() ? UNANSWERED_EXPIRY_NANOS : WINDOW_NANOS));
-    expiryTimesNanos.add(entry.expiresAtNanos());
+    var entry = new Entry(nowNanos);
+    entry.expiresAtNanos = nowNanos + (isUsuallyFast() ? UNANSWERED_EXPIRY_NANOS : WINDOW_NANOS);
+    expiryTimesNanos.add(entry.expiresAtNanos);
     return entry;
   }
 
+  /** Returns whether replies usually come too late to confirm the arrival. */
+  boolean awaitArrival(Entry entry) {
+    entry.awaitsArrival = true;
+    setExpiry(entry, entry.sentAtNanos + UNANSWERED_EXPIRY_NANOS);
+    return !isUsuallyFast();
+  }
+
+  /** A request that is sent at {@code latestNanos} arrives after that of {@code entry}. */
+  void confirmArrival(Entry entry, long latestNanos) {
+    if (!entry.hasArrived) {
+      entry.hasArrived = true;
+      long delayNanos = Math.max(latestNanos - entry.sentAtNanos, ARRIVAL_MARGIN_NANOS);
+      setExpiry(entry, entry.sentAtNanos + delayNanos + SECOND_NANOS);
+    }
+  }
+
   void recordReply(Entry entry, long nowNanos, int maxPerSecond) {
-    boolean isLate = nowNanos - entry.sentAtNanos() > ARRIVAL_MARGIN_NANOS;
-    expiryTimesNanos.remove(entry.expiresAtNanos());
-    expiryTimesNanos.add(
-        isLate && isUsuallyFast() ? nowNanos + SECOND_NANOS : entry.sentAtNanos() + WINDOW_NANOS);
+    boolean isLate = nowNanos - entry.sentAtNanos > ARRIVAL_MARGIN_NANOS;
+    confirmArrival(entry, entry.awaitsArrival || isUsuallyFast() ? nowNanos : entry.sentAtNanos);
     slowReplyExcess =
         Math.clamp(
             slowReplyExcess + (isLate ? 1.0 : -0.5) / maxPerSecond, 0, 2 * SLOW_PROVIDER_EXCESS);
@@ -54,6 +78,12 @@ final class SendWindow {
 
   void removeExpiredRequests(long nowNanos) {
     expiryTimesNanos.headMultiset(nowNanos, BoundType.CLOSED).clear();
+  }
+
+  private void setExpiry(Entry entry, long expiresAtNanos) {
+    expiryTimesNanos.remove(entry.expiresAtNanos);
+    entry.expiresAtNanos = expiresAtNanos;
+    expiryTimesNanos.add(expiresAtNanos);
   }
 
   private boolean isUsuallyFast() {

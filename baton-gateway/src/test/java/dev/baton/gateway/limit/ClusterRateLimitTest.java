@@ -54,9 +54,21 @@ class ClusterRateLimitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {20, 50, 70, 200, 700})
-  void givesBacklogNinetyPercentAtAnyLatency(int medianLatencyMillis) {
+  @CsvSource({
+    "20, false",
+    "50, false",
+    "70, false",
+    "200, false",
+    "700, false",
+    "20, true",
+    "50, true",
+    "70, true",
+    "200, true",
+    "700, true"
+  })
+  void givesBacklogNinetyPercentAtAnyLatency(int medianLatencyMillis, boolean isHttp2) {
     var cluster = new SimulatedRateCluster(LIMIT, 1);
+    cluster.isHttp2 = isHttp2;
     cluster.medianLatencyMillis = medianLatencyMillis;
     cluster.getServer(2).backlogCount = BACKLOG_COUNT;
 
@@ -90,9 +102,19 @@ class ClusterRateLimitTest {
   }
 
   @Test
+  void holdsLimitAtSlowHttp2ProviderThatPauses() {
+    assertLimitAtSlowProviderThatPauses(/* isHttp2= */ true);
+  }
+
+  @Test
   @ExpectedFailure("K53")
-  void holdsLimitAtSlowProviderThatPauses() {
+  void holdsLimitAtSlowHttp1ProviderThatPauses() {
+    assertLimitAtSlowProviderThatPauses(/* isHttp2= */ false);
+  }
+
+  private static void assertLimitAtSlowProviderThatPauses(boolean isHttp2) {
     var cluster = new SimulatedRateCluster(20, 1);
+    cluster.isHttp2 = isHttp2;
     cluster.medianLatencyMillis = 700;
     cluster.getServer(1).backlogCount = BACKLOG_COUNT;
     cluster.advanceTime(10_000);
@@ -104,9 +126,19 @@ class ClusterRateLimitTest {
   }
 
   @Test
+  void givesBacklogNinetyPercentIfEveryFourthHttp2ReplyIsSlow() {
+    assertNinetyPercentIfEveryFourthReplyIsSlow(/* isHttp2= */ true);
+  }
+
+  @Test
   @ExpectedFailure("T-mixed-latency-rate")
-  void givesBacklogNinetyPercentIfEveryFourthReplyIsSlow() {
+  void givesBacklogNinetyPercentIfEveryFourthHttp1ReplyIsSlow() {
+    assertNinetyPercentIfEveryFourthReplyIsSlow(/* isHttp2= */ false);
+  }
+
+  private static void assertNinetyPercentIfEveryFourthReplyIsSlow(boolean isHttp2) {
     var cluster = new SimulatedRateCluster(LIMIT, 1);
+    cluster.isHttp2 = isHttp2;
     cluster.everyFourthReplyDelayMillis = 2_500;
     cluster.getServer(2).backlogCount = BACKLOG_COUNT;
 

@@ -11,9 +11,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ import java.util.stream.Stream;
 final class SimulatedRateCluster {
   static final int SERVER_COUNT = 3;
 
+  private static final int PROBE_INTERVAL_MILLIS = 100;
   private static final int[][] ONE_WAY_MILLIS = {{0, 20, 40}, {20, 0, 30}, {40, 30, 0}};
 
   private record Event(long atMillis, Runnable action) {}
@@ -41,6 +44,9 @@ final class SimulatedRateCluster {
     private final RateShare share;
     private final Deque<RateShare.Ticket> tickets = new ArrayDeque<>();
     private final List<RateShare.Ticket> answeredTickets = new ArrayList<>();
+    private final NavigableMap<Integer, RateShare.Ticket> unconfirmedTickets = new TreeMap<>();
+    private int streamCount;
+    private boolean needsProbe;
 
     private Server(int index) {
       long offsetNanos = random.nextLong();
@@ -93,10 +99,34 @@ final class SimulatedRateCluster {
               == SendPermit.Decision.SEND) {
         sentAtMillis.add(nowMillis);
         RateShare.Ticket ticket = tickets.removeFirst();
-        deliverToProvider(() -> answeredTickets.add(ticket));
+        if (isHttp2) {
+          needsProbe |= ticket.awaitArrival();
+          unconfirmedTickets.put(++streamCount, ticket);
+        }
+        int streamId = streamCount;
+        deliverToProvider(
+            () -> {
+              confirmArrivals(streamId);
+              answeredTickets.add(ticket);
+            });
+      }
+      if (needsProbe && nowMillis % PROBE_INTERVAL_MILLIS == 0) {
+        needsProbe = false;
+        int streamId = streamCount;
+        long readAtMillis = Math.max(nowMillis, providerPausedUntilMillis);
+        events.add(new Event(readAtMillis + 1, () -> confirmArrivals(streamId)));
       }
     }
+
+    private void confirmArrivals(int lastStreamId) {
+      var confirmed = unconfirmedTickets.headMap(lastStreamId, true).values();
+      confirmed.forEach(ticket -> ticket.confirmArrival(0));
+      confirmed.clear();
+    }
   }
+
+  /** Each server has one connection, which confirms arrivals. */
+  boolean isHttp2;
 
   int maxJitterMillis = 10;
   double lossProbability;
