@@ -1,0 +1,14 @@
+# All regions are down for two minutes, so most timers and signals are overdue at the restart.
+extends: ../base/overload-limits.yaml
+duration: 215s
+cluster: {client_failover: sdk}
+# The load generator keeps every unanswered request, and would need 16 GiB for the usual reads.
+workload: {status_reads_per_second: 100}
+faults:
+  - {at: 1s, duration: 120s, target: all, inject: {kind: crash}, stops_quorum: true}
+expect:
+  overload_refused: false
+  owners_unchanged: false
+  overload: null
+  # 30 s for the start of every process, 40 s for about 350,000 calls, and 10 s more.
+  max_heal_takeover: 80s
