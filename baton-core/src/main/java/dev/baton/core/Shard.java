@@ -5,6 +5,7 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.apply.ApplyObserver;
+import dev.baton.core.apply.EntryView;
 import dev.baton.core.apply.StateMachine;
 import dev.baton.core.leader.LoadDecision;
 import dev.baton.core.leader.ResultOutbox;
@@ -81,9 +82,13 @@ public final class Shard {
   }
 
   public void applyEntry(long index, long term, LogEntry entry) {
-    replica.admission().observeEntry(entry);
+    applyEntry(index, term, new EntryView(entry));
+  }
+
+  public void applyEntry(long index, long term, EntryView entry) {
+    replica.admission().observeEntry(entry.getOtherFields());
     replica.suspects().observeEntry(entry);
-    if (leader != null && leader.isNextEntry(term, entry)) {
+    if (leader != null && leader.isNextEntry(term, entry.getOtherFields())) {
       leader.applyEntry(index, entry);
       return;
     }

@@ -2,11 +2,13 @@ package dev.baton.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
+import dev.baton.protocol.wire.Slice;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.List;
+import java.security.DigestException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.regex.Pattern;
 
 /**
@@ -15,11 +17,85 @@ import java.util.regex.Pattern;
  */
 public final class EffectKeys {
   private static final int KEY_LENGTH = 20;
-  private static final int ENCODED_BYTE_COUNT = 13;
+  private static final int BITS_PER_CHARACTER = 5;
   private static final int BASE32_BLOCK_LENGTH = 8;
-  private static final int MAX_UTF8_BYTES_PER_CHARACTER = 3;
+  private static final byte[] ALPHABET = "abcdefghijklmnopqrstuvwxyz234567".getBytes(UTF_8);
   private static final BaseEncoding BASE32 = BaseEncoding.base32().lowerCase().omitPadding();
   private static final Pattern KEY_PATTERN = Pattern.compile("[a-z2-7]{" + KEY_LENGTH + "}");
+
+  /** Derives the keys of one cluster in reused buffers. One thread at a time may use it. */
+  public static final class Deriver {
+    private static final int DIGEST_BYTES = 32;
+
+    private final MessageDigest sha256;
+    private final Slice clusterName;
+    private final ByteBuffer digest = ByteBuffer.allocate(DIGEST_BYTES);
+    private final Slice key = Slice.wrapArray(new byte[KEY_LENGTH]);
+    private ByteBuffer input = ByteBuffer.allocate(0);
+
+    public Deriver(String clusterName) {
+      this.clusterName = Slice.encodeText(clusterName);
+      try {
+        sha256 = MessageDigest.getInstance("SHA-256");
+      } catch (NoSuchAlgorithmException e) {
+        throw new AssertionError("Every Java platform has SHA-256", e);
+      }
+    }
+
+    /**
+     * See {@link EffectKeys#deriveKey}. The texts are in UTF-8, and {@code slot} is the {@link
+     * TaskHash} of {@code taskId}. The next call overwrites the result.
+     */
+    public Slice deriveKey(
+        Slice taskId,
+        int slot,
+        long instance,
+        long startedAtMillis,
+        int stepIndex,
+        Slice stepName) {
+      int inputBytes =
+          2 * Long.BYTES
+              + 4 * Integer.BYTES
+              + clusterName.getLength()
+              + taskId.getLength()
+              + stepName.getLength();
+      if (input.capacity() < inputBytes) {
+        input = ByteBuffer.allocate(inputBytes).order(ByteOrder.LITTLE_ENDIAN);
+      }
+      input.clear().putLong(instance).putLong(startedAtMillis).putInt(stepIndex);
+      putText(clusterName);
+      putText(taskId);
+      putText(stepName);
+      // One update of the digest costs far less than one for each field.
+      sha256.update(input.array(), 0, inputBytes);
+      try {
+        sha256.digest(digest.array(), 0, DIGEST_BYTES);
+      } catch (DigestException e) {
+        throw new AssertionError("The buffer has the length of a digest", e);
+      }
+      digest.putInt(0, slot);
+      for (int index = 0; index < KEY_LENGTH; index++) {
+        int bitOffset = BITS_PER_CHARACTER * index;
+        int bits = digest.getInt(bitOffset / Byte.SIZE) << (bitOffset % Byte.SIZE);
+        key.getArray()[index] = ALPHABET[bits >>> (Integer.SIZE - BITS_PER_CHARACTER)];
+      }
+      return key;
+    }
+
+    /** The prefix is the text's length in UTF-16. */
+    private void putText(Slice text) {
+      int charCount = text.getLength();
+      for (int index = 0; index < text.getLength(); index++) {
+        byte unit = text.getArray()[text.getOffset() + index];
+        if ((unit & 0xc0) == 0x80) {
+          charCount--; // A continuation byte.
+        } else if ((unit & 0xf8) == 0xf0) {
+          charCount++; // The first byte of a surrogate pair.
+        }
+      }
+      input.putInt(charCount).put(text.getArray(), text.getOffset(), text.getLength());
+    }
+  }
 
   private EffectKeys() {}
 
@@ -29,20 +105,15 @@ public final class EffectKeys {
    */
   public static String deriveKey(
       String clusterName, StepId step, long startedAtMillis, String stepName) {
-    List<String> texts = List.of(clusterName, step.getTaskId(), stepName);
-    int characterCount = clusterName.length() + step.getTaskId().length() + stepName.length();
-    // One update of the digest costs far less than one for each field.
-    ByteBuffer input =
-        ByteBuffer.allocate(
-                2 * Long.BYTES + 4 * Integer.BYTES + MAX_UTF8_BYTES_PER_CHARACTER * characterCount)
-            .order(ByteOrder.LITTLE_ENDIAN);
-    input.putLong(step.getInstance()).putLong(startedAtMillis).putInt(step.getStepIndex());
-    for (String text : texts) {
-      input.putInt(text.length()).put(text.getBytes(UTF_8));
-    }
-    byte[] bytes = Hashing.sha256().hashBytes(input.array(), 0, input.position()).asBytes();
-    ByteBuffer.wrap(bytes).putInt(TaskHash.computeSlot(step.getTaskId()));
-    return BASE32.encode(bytes, 0, ENCODED_BYTE_COUNT).substring(0, KEY_LENGTH);
+    return new Deriver(clusterName)
+        .deriveKey(
+            Slice.encodeText(step.getTaskId()),
+            TaskHash.computeSlot(step.getTaskId()),
+            step.getInstance(),
+            startedAtMillis,
+            step.getStepIndex(),
+            Slice.encodeText(stepName))
+        .decodeText();
   }
 
   /**

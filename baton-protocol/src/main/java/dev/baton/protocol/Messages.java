@@ -23,7 +23,11 @@ public final class Messages {
    * Returns the {@code update_stamp} of a {@link Checkpoint} after an update of {@code execution}.
    */
   public static long computeUpdateStamp(ExecutionId execution) {
-    return execution.getTerm() * TERM_MULTIPLIER + execution.getEpoch();
+    return computeUpdateStamp(execution.getTerm(), execution.getEpoch());
+  }
+
+  public static long computeUpdateStamp(long term, long epoch) {
+    return term * TERM_MULTIPLIER + epoch;
   }
 
   /**

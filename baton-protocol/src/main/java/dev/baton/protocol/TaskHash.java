@@ -3,6 +3,7 @@ package dev.baton.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import dev.baton.protocol.wire.Slice;
 
 /** The 32-bit hash slot of a task ID. Each shard holds one contiguous range of slots. */
 public final class TaskHash {
@@ -10,6 +11,13 @@ public final class TaskHash {
 
   public static int computeSlot(String taskId) {
     return Hashing.murmur3_32_fixed().hashString(taskId, UTF_8).asInt();
+  }
+
+  /** {@code taskId} is in UTF-8. */
+  public static int computeSlot(Slice taskId) {
+    return Hashing.murmur3_32_fixed()
+        .hashBytes(taskId.getArray(), taskId.getOffset(), taskId.getLength())
+        .asInt();
   }
 
   public static int getShard(int slot, int shardCount) {

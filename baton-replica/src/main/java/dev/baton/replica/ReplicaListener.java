@@ -1,8 +1,8 @@
 package dev.baton.replica;
 
+import dev.baton.core.apply.EntryView;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.StateStore;
-import dev.baton.protocol.LogEntry;
 
 /**
  * Receives a replica's events, in order, on the shard's executor. An exception from a method stops
@@ -15,7 +15,8 @@ public interface ReplicaListener {
    */
   void onStateLoaded(StateStore store);
 
-  void onEntryCommitted(long index, long term, LogEntry entry);
+  /** {@code entry} refers to a buffer that is reused after this call. */
+  void onEntryCommitted(long index, long term, EntryView entry);
 
   /**
    * Precedes a snapshot, or a peer's copy of the state. The listener must write all delivered

@@ -5,9 +5,9 @@ import static dev.baton.replica.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import dev.baton.core.apply.EntryView;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.StateStore;
-import dev.baton.protocol.LogEntry;
 import dev.baton.raft.Envelope;
 import dev.baton.raft.LineagePosition;
 import dev.baton.raft.LogPosition;
@@ -93,7 +93,7 @@ class StoppedShardTest {
                 }
 
                 @Override
-                public void onEntryCommitted(long index, long term, LogEntry entry) {
+                public void onEntryCommitted(long index, long term, EntryView entry) {
                   throw new IllegalStateException("Injected listener failure");
                 }
               }));
@@ -211,7 +211,7 @@ class StoppedShardTest {
     public void onStateLoaded(StateStore store) {}
 
     @Override
-    public void onEntryCommitted(long index, long term, LogEntry entry) {}
+    public void onEntryCommitted(long index, long term, EntryView entry) {}
 
     @Override
     public void onSnapshotRequested() {}

@@ -3,6 +3,7 @@ package dev.baton.replica;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.apply.EntryView;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.LossTerms;
 import dev.baton.core.port.StateStore;
@@ -156,7 +157,8 @@ final class TestNode implements ReplicaListener, AutoCloseable {
 
   // Not idempotent, so that a repeated delivery shows as a repeated value.
   @Override
-  public void onEntryCommitted(long index, long term, LogEntry entry) {
+  public void onEntryCommitted(long index, long term, EntryView view) {
+    LogEntry entry = view.getOtherFields();
     checkState(!failNextEntry.getAndSet(false), "Injected listener failure");
     lastAppliedIndex = index;
     entryCount.incrementAndGet();

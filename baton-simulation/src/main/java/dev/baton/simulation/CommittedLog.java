@@ -148,10 +148,10 @@ final class CommittedLog {
   }
 
   private void recordSurvivors(DataLoss loss) {
-    for (Task task : state.getTasks().getLiveTasks().values()) {
+    for (Task task : state.getTasks().getLiveTasks()) {
       // A release can overtake the operator's record of the loss.
       if (task.getInstance() <= loss.getLastInstance()
-          && task.getProgress().getReleasedAtMillis() <= loss.getTimeMillis()) {
+          && task.getProgress().buildMessage().getReleasedAtMillis() <= loss.getTimeMillis()) {
         lossSequencesByTaskId.put(task.getId(), task.getProgress().getEventCount());
       }
     }

@@ -170,7 +170,7 @@ final class Operator {
           Command.newBuilder().setDecideDataLoss(DecideDataLoss.newBuilder().setAccepted(false)));
     }
     int missingVersion = ModelWorker.TASK_TYPE.getVersion() + 1;
-    for (Task task : state.getTasks().getLiveTasks().values()) {
+    for (Task task : state.getTasks().getLiveTasks()) {
       boolean hasFailed = task.getProgress().getState() == TASK_STATE_COMPENSATION_FAILED;
       if (task.getProgress().getCancelRequested() && cluster.scheduler.drawBoolean(0.5)) {
         skipCompensation(task.getId());

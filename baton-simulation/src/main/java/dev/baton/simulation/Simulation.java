@@ -137,12 +137,14 @@ public final class Simulation {
     ShardState state = cluster.committedLog.getState();
     waitUntil(
         () ->
-            state.getTasks().getLiveTasks().values().stream()
+            state
+                    .getTasks()
+                    .streamLiveTasks()
                     .allMatch(task -> hasEnded(task) || hasUnresolvedEffect(task))
                 && clients.isIdle(),
         operator::resumeWork);
     waitUntil(
-        () -> state.getTasks().getLiveTasks().values().stream().allMatch(Simulation::hasEnded),
+        () -> state.getTasks().streamLiveTasks().allMatch(Simulation::hasEnded),
         () -> {
           operator.resumeWork();
           operator.decideListedEffects();
@@ -221,7 +223,9 @@ public final class Simulation {
         () ->
             clients.getTaskIds().stream()
                 .map(tasks::findRetainedTask)
-                .allMatch(task -> task == null || task.getProgress().getConflictCount() > 0),
+                .allMatch(
+                    task ->
+                        task == null || task.getProgress().buildMessage().getConflictCount() > 0),
         () -> {});
     restartServers(Cluster.ID_RETENTION);
     scheduler.runFor(5_000);
@@ -266,7 +270,7 @@ public final class Simulation {
         "the cluster is not idle; its replicas are %s, and its live tasks are %s",
         Iterables.transform(cluster.machines, Machine::getServer),
         Iterables.transform(
-            cluster.committedLog.getState().getTasks().getLiveTasks().values(),
+            cluster.committedLog.getState().getTasks().getLiveTasks(),
             task -> cluster.committedLog.readTask(task.getId())));
   }
 

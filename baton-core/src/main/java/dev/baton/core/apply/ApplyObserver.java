@@ -3,7 +3,6 @@ package dev.baton.core.apply;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.TaskSpecification;
 
@@ -22,7 +21,8 @@ public interface ApplyObserver {
   /** The task's execution is obsolete. It must be replayed if the task is active. */
   default void onExecutionInvalidated(Task task) {}
 
-  default void onStepCompleted(Task task, StepKind kind, StepCompleted completion) {}
+  default void onStepCompleted(
+      Task task, int stepIndex, StepKind kind, int attemptCount, Completion completion) {}
 
   /** An effect or query has no open attempt, and needs another attempt or a status query. */
   default void onCallWaiting(OpenStep step) {}

@@ -23,11 +23,14 @@ import dev.baton.protocol.GatewayReport;
 import dev.baton.protocol.GrantPermit;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.OpenStepRecord;
+import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ReportAttempt;
 import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.SetProviderPaused;
-import dev.baton.protocol.StepCompleted;
+import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.wire.Slice;
+import dev.baton.protocol.wire.WireWriter;
 
 /** Applies the commands that open and end the attempts of effects and queries. */
 final class CallApplier {
@@ -63,7 +66,25 @@ final class CallApplier {
     return CommandResults.OK;
   }
 
-  void openAttempt(OpenStepRecord.Builder record, SendPolicy policy) {
+  /** Does for the serialized record of a new step what {@link #openAttempt} does. */
+  void writeFirstAttempt(WireWriter record, StepKind kind, Slice policy) {
+    long term = state.getRecord().getLastTerm();
+    record
+        .writeInt(OpenStepRecord.ATTEMPT_COUNT_FIELD_NUMBER, 1)
+        .writeLong(OpenStepRecord.OPEN_PERMIT_TERM_FIELD_NUMBER, term);
+    if (kind == STEP_KIND_QUERY) {
+      return;
+    }
+    int attemptOffset = record.startMessage(OpenStepRecord.UNCERTAIN_ATTEMPTS_FIELD_NUMBER);
+    record
+        .writeInt(AttemptId.ATTEMPT_FIELD_NUMBER, 1)
+        .writeLong(AttemptId.PERMIT_TERM_FIELD_NUMBER, term)
+        .finishMessage(attemptOffset)
+        .writeMessage(OpenStepRecord.POLICY_FIELD_NUMBER, policy)
+        .writeLong(OpenStepRecord.UNCERTAIN_SINCE_MILLIS_FIELD_NUMBER, state.getTimeMillis());
+  }
+
+  private void openAttempt(OpenStepRecord.Builder record, SendPolicy policy) {
     long term = state.getRecord().getLastTerm();
     record.setAttemptCount(record.getAttemptCount() + 1).setOpenPermitTerm(term);
     if (record.getKind() == STEP_KIND_QUERY) {
@@ -84,35 +105,28 @@ final class CallApplier {
   }
 
   /** Results are facts, so they are accepted under any epoch and term. */
-  CommandResult applyAttemptReport(ReportAttempt report) {
-    OpenStep step = state.getTasks().findOpenStep(report.getStep());
+  CommandResult applyAttemptReport(ReportView report) {
+    OpenStep step = report.step.findOpenStep(state.getTasks());
+    Outcome outcome = step == null ? null : step.findFinalOutcome(report.status, report.attempt);
     boolean isSavedAsReported = false;
-    if (step != null) {
-      StepResult result = step.findFinalResult(report);
-      if (result == null) {
-        endAttempt(step, report);
-      } else {
-        isSavedAsReported =
-            steps
-                .completeStep(
-                    step,
-                    StepCompleted.newBuilder().setResult(result),
-                    report.getReceivedAtMillis(),
-                    report.getAttempt())
-                .equals(result);
-      }
+    if (step == null) {
+      outcomes.applyLateReport(report.parseMessage());
+    } else if (outcome == null) {
+      endAttempt(step, report.parseMessage());
     } else {
-      outcomes.applyLateReport(report);
+      isSavedAsReported =
+          steps.completeStep(
+              step, new Completion(outcome, report), report.receivedAtMillis, report.attempt);
     }
-    if (report.getSpeculative() && !isSavedAsReported) {
-      steps.invalidateExecution(report.getStep());
+    if (report.isSpeculative && !isSavedAsReported) {
+      steps.invalidateExecution(report.step);
     }
     return CommandResults.OK;
   }
 
   CommandResult applyGatewayReport(GatewayReport report) {
     for (ReportAttempt attempt : report.getAttemptsList()) {
-      applyAttemptReport(attempt);
+      applyAttemptReport(new ReportView(Slice.encodeMessage(attempt)));
       // Two reports may concern the same archived task, which each of them reads from the store.
       state.getTasks().finishCommand(state.getTimeMillis());
     }

@@ -2,6 +2,7 @@ package dev.baton.core.apply;
 
 import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
 
+import com.google.common.collect.Streams;
 import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
@@ -38,7 +39,9 @@ final class DataLossApplier {
   CommandResult applyLoss(DataLoss loss) {
     ShardRecord.Builder record = state.editRecord();
     long oldestInstance =
-        state.getTasks().getLiveTasks().values().stream()
+        state
+            .getTasks()
+            .streamLiveTasks()
             .mapToLong(Task::getInstance)
             .min()
             .orElse(Long.MAX_VALUE);
@@ -79,7 +82,7 @@ final class DataLossApplier {
     String refusal = null;
     if (state.areTimeoutsHeld(task)) {
       refusal = "the disks are unconfirmed. Confirm them or accept the data loss first";
-    } else if (!isHeld && task.getProgress().getReleasedAtMillis() != 0) {
+    } else if (!isHeld && task.getProgress().buildMessage().getReleasedAtMillis() != 0) {
       return CommandResults.DUPLICATE;
     } else if (!isHeld) {
       refusal = "no data loss holds it";
@@ -98,8 +101,11 @@ final class DataLossApplier {
     state
         .getTasks()
         .editProgress(task)
-        .setReleasedAtMillis(state.getTimeMillis())
-        .setReleasedStepCount(task.getProgress().getStepCount());
+        .editMessage(
+            progress ->
+                progress
+                    .setReleasedAtMillis(state.getTimeMillis())
+                    .setReleasedStepCount(progress.getStepCount()));
     state.appendEvent(task, HistoryEvent.newBuilder().setTaskReleased(attribution));
     return CommandResults.OK;
   }
@@ -163,7 +169,7 @@ final class DataLossApplier {
 
   private List<OpenStep> listOpenEffects() {
     Stream<OpenStep> localEffects =
-        state.getTasks().getLiveTasks().values().stream()
+        Streams.stream(state.getTasks().getLiveTasks())
             .flatMap(task -> task.getOpenSteps().stream())
             .filter(step -> step.getRecord().getLocal());
     return Stream.concat(state.getSteps().listCalls(call -> true).stream(), localEffects).toList();

@@ -19,6 +19,7 @@ import dev.baton.protocol.DeletePayloads;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.ShardRecord;
+import dev.baton.protocol.TaskProgress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -58,9 +59,12 @@ final class ExpiryApplier {
     state.getOwnership().removeUnusedGroups(state.getRecord().getLastTerm());
     long waitMillis = Math.min(LATE_SUCCESS_WAIT_MILLIS, command.getHistoryRetentionMillis());
     for (Task task : state.getTasks().getTasksAwaitingLateSuccess()) {
-      if (state.getTimeMillis() - task.getProgress().getDeclaredNotAppliedAtMillis()
+      if (state.getTimeMillis() - task.getProgress().buildMessage().getDeclaredNotAppliedAtMillis()
           >= waitMillis) {
-        state.getTasks().editProgress(task).clearDeclaredNotAppliedAtMillis();
+        state
+            .getTasks()
+            .editProgress(task)
+            .editMessage(TaskProgress.Builder::clearDeclaredNotAppliedAtMillis);
       }
     }
     // The IDs come first, so an ID outlasts the command that expires its history.
@@ -83,7 +87,8 @@ final class ExpiryApplier {
     if (!task.isFinished()) {
       return CommandResults.rejectTaskState("delete the payloads of", task);
     }
-    if (!task.getOpenSteps().isEmpty() || task.getProgress().getConflictCount() > 0) {
+    if (!task.getOpenSteps().isEmpty()
+        || task.getProgress().buildMessage().getConflictCount() > 0) {
       return CommandResults.buildRejection(
           RESULT_CODE_INVALID_TASK_STATE,
           "Cannot delete the payloads of the task with id=%s while it has an open or conflicted effect.",
@@ -91,7 +96,10 @@ final class ExpiryApplier {
     }
     if (task.awaitsLateSuccess()) {
       // This archives the task.
-      state.getTasks().editProgress(task).clearDeclaredNotAppliedAtMillis();
+      state
+          .getTasks()
+          .editProgress(task)
+          .editMessage(TaskProgress.Builder::clearDeclaredNotAppliedAtMillis);
       state.getTasks().finishCommand(state.getTimeMillis());
     }
     removeHistory(task);
@@ -190,7 +198,7 @@ final class ExpiryApplier {
 
   private void expireHistory(String taskId, ByteString queueKey, List<HashedId> hashedIds) {
     Task task = requireNonNull(state.getTasks().findTask(taskId));
-    if (task.getProgress().getConflictCount() > 0) {
+    if (task.getProgress().buildMessage().getConflictCount() > 0) {
       state.getTasks().queueForExpiry(task, state.getTimeMillis());
       return;
     }

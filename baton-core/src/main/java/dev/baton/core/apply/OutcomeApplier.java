@@ -32,10 +32,8 @@ import dev.baton.protocol.ReportStatusQuery;
 import dev.baton.protocol.ResendEffect;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.StateChanged;
-import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
-import dev.baton.protocol.TaskProgress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -103,14 +101,12 @@ final class OutcomeApplier {
     if (command.getResult().getOutcome() == OUTCOME_NOT_APPLIED
         && step.mayHaveApplied()
         && !state.isBeforeFormat7()) {
-      state.getTasks().editProgress(task).setDeclaredNotAppliedAtMillis(state.getTimeMillis());
+      state
+          .getTasks()
+          .editProgress(task)
+          .editMessage(progress -> progress.setDeclaredNotAppliedAtMillis(state.getTimeMillis()));
     }
-    steps.completeStep(
-        step,
-        StepCompleted.newBuilder()
-            .setResult(command.getResult())
-            .setAttribution(command.getAttribution()),
-        state.getTimeMillis());
+    steps.completeStep(step, new Completion(command.getResult(), command.getAttribution()));
     return CommandResults.OK;
   }
 
@@ -181,7 +177,8 @@ final class OutcomeApplier {
       }
     } else if (report.getResult().getStatus() == ATTEMPT_STATUS_SUCCEEDED) {
       recordConflict(saved, OUTCOME_SUCCEEDED, event);
-    } else if (OpenStep.isFinalDecline(report, saved.getUncertainAttemptsList())) {
+    } else if (OpenStep.isFinalDecline(
+        report.getResult().getStatus(), report.getAttempt(), saved.getUncertainAttemptsList())) {
       recordConflict(saved, OUTCOME_DECLINED, event);
     }
   }
@@ -262,9 +259,12 @@ final class OutcomeApplier {
       state
           .getTasks()
           .editProgress(task)
-          .setState(TASK_STATE_COMPENSATING)
-          .setCompensating(true)
-          .clearFinishedAtMillis();
+          .editMessage(
+              progress ->
+                  progress
+                      .setState(TASK_STATE_COMPENSATING)
+                      .setCompensating(true)
+                      .clearFinishedAtMillis());
       state.appendEvent(
           task,
           HistoryEvent.newBuilder()
@@ -349,7 +349,8 @@ final class OutcomeApplier {
               .setAttribution(command.getAttribution())
               .setAcknowledged(true),
           -1);
-      if (task.isActive() && task.getProgress().getDeclaredNotAppliedAtMillis() != 0) {
+      if (task.isActive()
+          && task.getProgress().buildMessage().getDeclaredNotAppliedAtMillis() != 0) {
         // The execution must not compensate a late success that the operator has dealt with.
         steps.invalidateExecution(task);
       }
@@ -372,8 +373,11 @@ final class OutcomeApplier {
   }
 
   private void appendConflictEvent(Task task, EffectConflicted.Builder event, int countChange) {
-    TaskProgress.Builder progress = state.getTasks().editProgress(task);
-    progress.setConflictCount(progress.getConflictCount() + countChange);
+    state
+        .getTasks()
+        .editProgress(task)
+        .editMessage(
+            progress -> progress.setConflictCount(progress.getConflictCount() + countChange));
     state.appendEvent(task, HistoryEvent.newBuilder().setEffectConflicted(event));
   }
 

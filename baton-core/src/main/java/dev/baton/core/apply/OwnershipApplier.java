@@ -48,7 +48,7 @@ final class OwnershipApplier {
 
   /** Groups of version 0 keep epoch 0, so a task that leaves one needs no new epoch. */
   CommandResult applyVersionBinding(TaskType type) {
-    for (Task task : state.getTasks().getLiveTasks().values()) {
+    for (Task task : state.getTasks().getLiveTasks()) {
       if (task.getProgress().getTypeVersion() == 0
           && task.getHeader().getType().equals(type.getName())) {
         state.getTasks().changeVersion(task, type.getVersion());

@@ -39,15 +39,20 @@ record RequestDeduplicator(ShardState state) {
       // None of these commands changes an archived task, so only this path reads the store.
       return hasRequestId(tasks.findTask(taskId), requestId) ? CommandResults.OK : result;
     }
-    TaskProgress.Builder progress = tasks.editProgress(requireNonNull(tasks.findLiveTask(taskId)));
+    tasks
+        .editProgress(requireNonNull(tasks.findLiveTask(taskId)))
+        .editMessage(progress -> addRequestId(progress, command));
+    return result;
+  }
+
+  private void addRequestId(TaskProgress.Builder progress, Command command) {
     if ((command.hasRetryTask() || command.hasReleaseTask()) && !state.isBeforeFormat5()) {
-      List<Long> requestIds = prependId(requestId, progress.getRecentRetryIdsList());
+      List<Long> requestIds = prependId(command.getRequestId(), progress.getRecentRetryIdsList());
       progress.clearRecentRetryIds().addAllRecentRetryIds(requestIds);
     } else {
-      List<Long> requestIds = prependId(requestId, progress.getRecentRequestIdsList());
+      List<Long> requestIds = prependId(command.getRequestId(), progress.getRecentRequestIdsList());
       progress.clearRecentRequestIds().addAllRecentRequestIds(requestIds);
     }
-    return result;
   }
 
   /** A request that changed nothing is remembered too, because it could undo a later one. */
@@ -78,8 +83,11 @@ record RequestDeduplicator(ShardState state) {
   }
 
   private static boolean hasRequestId(@Nullable Task task, long requestId) {
-    return task != null
-        && (task.getProgress().getRecentRequestIdsList().contains(requestId)
-            || task.getProgress().getRecentRetryIdsList().contains(requestId));
+    if (task == null) {
+      return false;
+    }
+    TaskProgress progress = task.getProgress().buildMessage();
+    return progress.getRecentRequestIdsList().contains(requestId)
+        || progress.getRecentRetryIdsList().contains(requestId);
   }
 }

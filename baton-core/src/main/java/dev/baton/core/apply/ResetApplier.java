@@ -7,6 +7,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
 import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.Progress;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.Attribution;
@@ -15,7 +16,6 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ResetPlan;
 import dev.baton.protocol.StepsDiscarded;
-import dev.baton.protocol.TaskProgressOrBuilder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,7 @@ record ResetApplier(ShardState state, StepTransitions steps) {
   }
 
   private @Nullable String findRefusal(Task task, ResetPlan plan, List<OpenStep> openSteps) {
-    TaskProgressOrBuilder progress = task.getProgress();
+    Progress progress = task.getProgress();
     if (task.getInstance() != plan.getInstance()
         || progress.getEventCount() != plan.getEventCount()) {
       return "its history changed during the request. Check its status, and repeat the request";

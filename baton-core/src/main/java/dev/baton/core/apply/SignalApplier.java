@@ -18,8 +18,6 @@ import dev.baton.protocol.Limits;
 import dev.baton.protocol.QueuedSignal;
 import dev.baton.protocol.SignalReceived;
 import dev.baton.protocol.SignalTask;
-import dev.baton.protocol.StepDefinition;
-import dev.baton.protocol.TaskProgress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,8 +59,7 @@ final class SignalApplier {
           Limits.MAX_HISTORY_BYTES);
     }
     OpenStep waitingStep = findWaitingStep(task, signal.getName());
-    if (waitingStep == null
-        && task.getProgress().getQueuedSignalsCount() >= Limits.MAX_QUEUED_SIGNAL_COUNT) {
+    if (waitingStep == null && task.listQueuedSignals().size() >= Limits.MAX_QUEUED_SIGNAL_COUNT) {
       return CommandResults.buildRejection(
           RESULT_CODE_LIMIT_EXCEEDED,
           "The task has reached the limit of %d unconsumed signals.",
@@ -89,14 +86,14 @@ final class SignalApplier {
    * Completes the waits among {@code newSteps} in the order in which their signals were saved.
    * Returns the sequence of each consumed signal by step index.
    */
-  Map<Integer, Integer> deliverQueuedSignals(Task task, List<StepDefinition> newSteps) {
-    if (task.getProgress().getQueuedSignalsCount() == 0) {
+  Map<Integer, Integer> deliverQueuedSignals(Task task, List<StepView> newSteps) {
+    if (!task.getProgress().hasQueuedSignals()) {
       return Map.of();
     }
     Map<Integer, Integer> sequencesByStepIndex = new HashMap<>();
     Set<String> awaitedNames =
-        newSteps.stream().map(StepDefinition::getSignalName).collect(Collectors.toSet());
-    for (QueuedSignal signal : List.copyOf(task.getProgress().getQueuedSignalsList())) {
+        newSteps.stream().map(step -> step.signalName.decodeText()).collect(Collectors.toSet());
+    for (QueuedSignal signal : task.listQueuedSignals()) {
       OpenStep step =
           awaitedNames.contains(signal.getName()) ? findWaitingStep(task, signal.getName()) : null;
       if (step != null) {
@@ -110,29 +107,35 @@ final class SignalApplier {
 
   /** Removes the oldest queued signal with this name and returns its value. */
   @Nullable ByteString takeQueuedSignal(Task task, String name) {
-    int index =
-        Iterables.indexOf(
-            task.getProgress().getQueuedSignalsList(), signal -> signal.getName().equals(name));
+    List<QueuedSignal> signals = task.listQueuedSignals();
+    int index = Iterables.indexOf(signals, signal -> signal.getName().equals(name));
     if (index < 0) {
       return null;
     }
-    TaskProgress.Builder progress = state.getTasks().editProgress(task);
-    QueuedSignal signal = progress.getQueuedSignals(index);
+    QueuedSignal signal = signals.get(index);
     ByteString value = state.getAttachments().readSignalValue(task, signal);
     state
         .getAttachments()
         .deleteValue(
             task, StateKeys.encodeSignalValueKey(task.getInstance(), signal.getSequence()));
-    progress.removeQueuedSignals(index).setHistoryBytes(progress.getHistoryBytes() - value.size());
+    state
+        .getTasks()
+        .editProgress(task)
+        .editMessage(progress -> progress.removeQueuedSignals(index))
+        .addHistoryBytes(-value.size());
     return value;
   }
 
   /** A queued value counts toward the history's size, because it will become part of it. */
   private void queueSignal(Task task, SignalTask signal, int sequence) {
-    TaskProgress.Builder progress = state.getTasks().editProgress(task);
-    progress
-        .addQueuedSignals(QueuedSignal.newBuilder().setName(signal.getName()).setSequence(sequence))
-        .setHistoryBytes(progress.getHistoryBytes() + signal.getValue().size());
+    state
+        .getTasks()
+        .editProgress(task)
+        .editMessage(
+            progress ->
+                progress.addQueuedSignals(
+                    QueuedSignal.newBuilder().setName(signal.getName()).setSequence(sequence)))
+        .addHistoryBytes(signal.getValue().size());
     state
         .getAttachments()
         .putValue(
@@ -143,8 +146,7 @@ final class SignalApplier {
 
   private static @Nullable OpenStep findWaitingStep(Task task, String name) {
     for (OpenStep step : task.getOpenSteps()) {
-      if (step.getRecord().getKind() == STEP_KIND_SIGNAL
-          && step.getRecord().getSignalName().equals(name)) {
+      if (step.getKind() == STEP_KIND_SIGNAL && step.getRecord().getSignalName().equals(name)) {
         return step;
       }
     }

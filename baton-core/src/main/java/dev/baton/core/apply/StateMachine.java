@@ -2,7 +2,6 @@ package dev.baton.core.apply;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Lists;
 import dev.baton.core.state.ShardState;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
@@ -51,6 +50,11 @@ public final class StateMachine {
   }
 
   public void applyEntry(long index, long term, LogEntry entry) {
+    applyEntry(index, term, new EntryView(entry));
+  }
+
+  public void applyEntry(long index, long term, EntryView view) {
+    LogEntry entry = view.getOtherFields();
     checkState(
         FormatVersions.isSupported(entry.getFormatVersion()),
         "The log entry at index=%s has format_version=%s, which this release cannot apply.",
@@ -72,11 +76,9 @@ public final class StateMachine {
           .setLastSequence(expectedSequence)
           .setSendLeaseExtensionMillis(entry.getSendLeaseExtensionMillis())
           .setTimeMillis(Math.max(record.getTimeMillis(), entry.getTimeMillis()));
-      state
-          .getTasks()
-          .prefetchTasks(Lists.transform(entry.getCommandsList(), StateMachine::getTaskId));
-      for (Command command : entry.getCommandsList()) {
-        CommandResult result = requests.applyOnce(command, this::applyCommand);
+      state.getTasks().prefetchTasks(view.taskKeys);
+      for (CommandView command : view.commands) {
+        CommandResult result = applyCommand(command);
         state.getTasks().finishCommand(state.getTimeMillis());
         observer.onCommandApplied(result);
       }
@@ -84,21 +86,22 @@ public final class StateMachine {
     state.finishEntry(index);
   }
 
-  /** Returns an empty string for all but the frequent commands. */
-  private static String getTaskId(Command command) {
-    return switch (command.getKindCase()) {
-      case UPDATE_TASK -> command.getUpdateTask().getUpdate().getExecution().getTaskId();
-      case REPORT_ATTEMPT -> command.getReportAttempt().getStep().getTaskId();
-      case FIRE_TIMER -> command.getFireTimer().getStep().getTaskId();
-      default -> command.getSignalTask().getTaskId();
-    };
+  private CommandResult applyCommand(CommandView command) {
+    // A pattern switch would search its cases at run time.
+    if (command instanceof UpdateView update) {
+      return updates.applyUpdate(update);
+    }
+    if (command instanceof ReportView report) {
+      return calls.applyAttemptReport(report);
+    }
+    if (command instanceof TimerView timer) {
+      return steps.applyTimer(timer);
+    }
+    return requests.applyOnce(((CommandView.Parsed) command).command(), this::applyParsedCommand);
   }
 
-  private CommandResult applyCommand(Command command) {
+  private CommandResult applyParsedCommand(Command command) {
     return switch (command.getKindCase()) {
-      case UPDATE_TASK -> updates.applyUpdate(command.getUpdateTask());
-      case REPORT_ATTEMPT -> calls.applyAttemptReport(command.getReportAttempt());
-      case FIRE_TIMER -> steps.applyTimer(command.getFireTimer());
       case GRANT_PERMIT -> calls.applyPermit(command.getGrantPermit());
       case REPORT_STATUS_QUERY -> outcomes.applyStatusReport(command.getReportStatusQuery());
       case TRANSFER_GROUPS -> ownership.applyTransfer(command.getTransferGroups());
@@ -122,7 +125,7 @@ public final class StateMachine {
       case SET_PROVIDER_PAUSED -> calls.applyProviderPause(command.getSetProviderPaused());
       case GATEWAY_REPORT -> calls.applyGatewayReport(command.getGatewayReport());
       case UPDATE_MEMBERSHIP -> MembershipApplier.applyUpdate(state, command.getUpdateMembership());
-      case KIND_NOT_SET ->
+      case UPDATE_TASK, REPORT_ATTEMPT, FIRE_TIMER, KIND_NOT_SET ->
           throw new IllegalStateException(
               "The log holds a command that this release cannot apply.");
     };

@@ -16,6 +16,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.ProgressEditor;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StoredValues;
@@ -23,19 +24,16 @@ import dev.baton.core.state.Task;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectProgressed;
-import dev.baton.protocol.FireTimer;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Interruption;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
-import dev.baton.protocol.StepCompleted;
-import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.StepState;
-import dev.baton.protocol.TaskProgress;
+import dev.baton.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of a step that several commands can cause: progress, interruption and completion. */
@@ -66,18 +64,20 @@ public final class StepTransitions {
         .build();
   }
 
-  CommandResult applyTimer(FireTimer command) {
-    OpenStep step = state.getTasks().findOpenStep(command.getStep());
+  CommandResult applyTimer(TimerView command) {
+    OpenStep step = command.step.findOpenStep(state.getTasks());
     if (step == null || step.getTimerMillis() > state.getTimeMillis()) {
-      if (command.getSpeculative()) {
-        invalidateExecution(command.getStep());
+      if (command.isSpeculative) {
+        invalidateExecution(command.step);
       }
       return CommandResults.STALE;
     }
-    OpenStepRecord record = step.getRecord();
-    if (record.getKind() == STEP_KIND_SLEEP) {
+    if (step.getKind() == STEP_KIND_SLEEP) {
       completeStep(step, SLEEP_RESULT);
-    } else if (record.hasDueAtMillis() && record.getDueAtMillis() <= state.getTimeMillis()) {
+      return CommandResults.OK;
+    }
+    OpenStepRecord record = step.getRecord();
+    if (record.hasDueAtMillis() && record.getDueAtMillis() <= state.getTimeMillis()) {
       interruptStep(step, INTERRUPTION_STEP_TIMEOUT);
     } else if (record.getDeferralAtMillis() != 0
         && record.getDeferralAtMillis() <= state.getTimeMillis()) {
@@ -192,51 +192,32 @@ public final class StepTransitions {
   }
 
   void completeStep(OpenStep step, StepResult result) {
-    completeStep(step, StepCompleted.newBuilder().setResult(result), state.getTimeMillis());
+    completeStep(step, new Completion(result));
+  }
+
+  void completeStep(OpenStep step, Completion completion) {
+    completeStep(step, completion, state.getTimeMillis(), step.getAttemptCount());
   }
 
   /**
-   * Returns the saved result, which lacks the reply's body if that exceeds the history's size
-   * limit.
+   * Returns false if the reply's body exceeds the history's size limit, and is omitted.
+   *
+   * @param attempt the one that has the result
    */
-  StepResult completeStep(OpenStep step, StepCompleted.Builder completion, long receivedAtMillis) {
-    return completeStep(step, completion, receivedAtMillis, step.getRecord().getAttemptCount());
-  }
-
-  /** {@code attempt} is the one that has the result. */
-  StepResult completeStep(
-      OpenStep step, StepCompleted.Builder completion, long receivedAtMillis, int attempt) {
+  boolean completeStep(OpenStep step, Completion reported, long receivedAtMillis, int attempt) {
     Task task = step.getTask();
-    OpenStepRecord record = step.getRecord();
-    ProviderResponse response = completion.getResult().getResponse();
-    if (!canSaveReply(task, response)) {
-      completion.getResultBuilder().setResponse(omitBody(response));
-    }
-    Outcome outcome = completion.getResult().getOutcome();
-    if (record.getKind() == STEP_KIND_EFFECT
-        && (outcome != OUTCOME_SUCCEEDED
-            || completion.hasAttribution()
-            || record.hasResentAfterAttempt())) {
-      // Apply never reads the history, so this record is what a late report is compared with.
-      // Only a resolution can contradict the provider's own success, and it describes the effect.
-      state
-          .getAttachments()
-          .putValue(
-              task,
-              StateKeys.encodeSavedOutcomeKey(task.getInstance(), step.getIndex()),
-              step.buildSummary().toBuilder()
-                  .clearReason()
-                  .setSavedOutcome(outcome)
-                  .setHasProvisionalDecline(record.getHasProvisionalDecline() && !state.isFormat3())
-                  .setIsResolvedExternally(completion.hasAttribution() && !state.isFormat3())
-                  .addAllUncertainAttempts(step.listUncertainAttempts())
-                  .setSuccessfulAttempt(record.hasResentAfterAttempt() ? attempt : 0)
-                  .build()
-                  .toByteArray());
+    Completion completion = fitReply(task, reported);
+    Outcome outcome = completion.getOutline().getOutcome();
+    if (step.getKind() == STEP_KIND_EFFECT
+        && (outcome != OUTCOME_SUCCEEDED || completion.attribution != null || step.isResent())) {
+      saveOutcome(step, completion, attempt);
     }
     if (outcome != OUTCOME_NOT_APPLIED && DataLosses.hasLostAttempt(step)) {
       // The lost writes got this far, so they may have sent the next effect too.
-      state.getTasks().editProgress(task).clearReleasedAtMillis().clearReleasedStepCount();
+      state
+          .getTasks()
+          .editProgress(task)
+          .editMessage(progress -> progress.clearReleasedAtMillis().clearReleasedStepCount());
     }
     state.getSteps().removeStep(step);
     if (step.isCall()) {
@@ -244,10 +225,46 @@ public final class StepTransitions {
     }
     recordCompletion(
         task,
-        record.getKind(),
-        completion.setStepIndex(step.getIndex()).setAttemptCount(record.getAttemptCount()).build(),
+        step.getIndex(),
+        step.getKind(),
+        step.getAttemptCount(),
+        completion,
         receivedAtMillis);
-    return completion.getResult();
+    return completion.equals(reported);
+  }
+
+  private Completion fitReply(Task task, Completion completion) {
+    if (task.hasHistoryCapacity(completion.getMaxReplyBytes())) {
+      return completion;
+    }
+    StepResult result = completion.buildResult();
+    return canSaveReply(task, result.getResponse())
+        ? completion
+        : new Completion(
+            result.toBuilder().setResponse(omitBody(result.getResponse())).build(),
+            completion.attribution);
+  }
+
+  /**
+   * Apply never reads the history, so this record is what a late report is compared with. Only a
+   * resolution can contradict the provider's own success, and it describes the effect.
+   */
+  private void saveOutcome(OpenStep step, Completion completion, int attempt) {
+    state
+        .getAttachments()
+        .putValue(
+            step.getTask(),
+            StateKeys.encodeSavedOutcomeKey(step.getTask().getInstance(), step.getIndex()),
+            step.buildSummary().toBuilder()
+                .clearReason()
+                .setSavedOutcome(completion.getOutline().getOutcome())
+                .setHasProvisionalDecline(
+                    step.getRecord().getHasProvisionalDecline() && !state.isFormat3())
+                .setIsResolvedExternally(completion.attribution != null && !state.isFormat3())
+                .addAllUncertainAttempts(step.listUncertainAttempts())
+                .setSuccessfulAttempt(step.isResent() ? attempt : 0)
+                .build()
+                .toByteArray());
   }
 
   /** A reply that task code may need, for example to compensate, can exceed the history limit. */
@@ -278,22 +295,43 @@ public final class StepTransitions {
     return (state.isFormat3() ? omitted : omitted.clearContentType().clearHeaders()).build();
   }
 
-  void recordCompletion(Task task, StepKind kind, StepCompleted completion, long receivedAtMillis) {
-    TaskProgress.Builder progress = state.getTasks().editProgress(task);
+  /** Completes a step that was never open. */
+  void recordCompletion(Task task, int stepIndex, StepKind kind, StepResult result) {
+    recordCompletion(
+        task,
+        stepIndex,
+        kind,
+        /* attemptCount= */ 0,
+        new Completion(result),
+        state.getTimeMillis());
+  }
+
+  private void recordCompletion(
+      Task task,
+      int stepIndex,
+      StepKind kind,
+      int attemptCount,
+      Completion completion,
+      long receivedAtMillis) {
+    ProgressEditor progress = state.getTasks().editProgress(task);
     if (kind == STEP_KIND_EFFECT
-        && completion.getResult().getInterruption() == INTERRUPTION_TASK_STOPPING
+        && completion.getOutline().getInterruption() == INTERRUPTION_TASK_STOPPING
         && !state.isFormat3()) {
-      progress.setHasDroppedEffect(true);
+      progress.editMessage(message -> message.setHasDroppedEffect(true));
     }
     progress
         .setBlocked(false)
         .setLastResultAtMillis(Math.max(progress.getLastResultAtMillis(), receivedAtMillis));
-    state.appendEvent(task, HistoryEvent.newBuilder().setStepCompleted(completion));
-    observer.onStepCompleted(task, kind, completion);
+    WireWriter event = state.startEvent(task);
+    int startOffset = event.startMessage(HistoryEvent.STEP_COMPLETED_FIELD_NUMBER);
+    completion.writeFields(event, stepIndex, attemptCount);
+    event.finishMessage(startOffset);
+    state.finishEvent(task, /* removedBytes= */ 0);
+    observer.onStepCompleted(task, stepIndex, kind, attemptCount, completion);
   }
 
-  void invalidateExecution(StepId stepId) {
-    Task task = state.getTasks().findLiveTask(stepId);
+  void invalidateExecution(StepKey step) {
+    Task task = step.findLiveTask(state.getTasks());
     if (task != null) {
       invalidateExecution(task);
     }
@@ -301,7 +339,7 @@ public final class StepTransitions {
 
   /** Rejects every update of the task's current execution that is later in the log. */
   void invalidateExecution(Task task) {
-    TaskProgress.Builder progress = state.getTasks().editProgress(task);
+    ProgressEditor progress = state.getTasks().editProgress(task);
     progress.setGeneration(progress.getGeneration() + 1).setBlocked(false);
     observer.onExecutionInvalidated(task);
   }

@@ -15,6 +15,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.ProgressEditor;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Suspensions;
 import dev.baton.core.state.Task;
@@ -34,7 +35,6 @@ import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskFilter;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
-import dev.baton.protocol.TaskProgressOrBuilder;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
@@ -85,10 +85,8 @@ final class TaskApplier {
         TaskHeader.newBuilder()
             .setTaskId(command.getTaskId())
             .setInstance(instance)
-            .setType(specification.getType().intern())
-
-            // A copy, because the command shares the memory of its whole entry.
-            .setDigest(ByteString.copyFrom(command.getDigest().asReadOnlyByteBuffer()))
+            .setType(specification.getType())
+            .setDigest(command.getDigest())
             .setStartedAtMillis(state.getCalendarMillis())
             .setTraceParent(specification.getTraceParent())
             .setInputBytes(specification.getInput().size())
@@ -98,13 +96,17 @@ final class TaskApplier {
       header.setTimeoutAtMillis(
           computeDeadlineMillis(state.getTimeMillis(), specification.getTimeoutMillis()));
     }
-    Task task = tasks.createTask(header.build(), specification.getTypeVersion());
+    TaskProgress.Builder progress =
+        TaskProgress.newBuilder()
+            .setState(TASK_STATE_RUNNING)
+            .setTypeVersion(specification.getTypeVersion());
     if (!state.isFormat3()) {
-      tasks.editProgress(task).setLastResultAtMillis(state.getTimeMillis());
+      progress.setLastResultAtMillis(state.getTimeMillis());
     }
     if (!state.isBeforeFormat7()) {
-      tasks.editProgress(task).setAttachmentKeySuffixes(ByteString.EMPTY);
+      progress.setAttachmentKeySuffixes(ByteString.EMPTY);
     }
+    Task task = tasks.createTask(header.build(), progress.build());
     state.appendEvent(task, HistoryEvent.newBuilder().setStarted(specification));
     observer.onTaskStarted(task, specification);
     return CommandResults.OK;
@@ -156,15 +158,15 @@ final class TaskApplier {
       startCompensating(task, StopReasons.DROPPED_EFFECT);
     } else if (isCancelling(task)
         && change.getState() == TASK_STATE_SUSPENDED
-        && (task.getProgress().getRetried()
-            || (task.getProgress().getTimedOut() && change.getResumable()))) {
+        && (task.getProgress().buildMessage().getRetried()
+            || (task.getProgress().buildMessage().getTimedOut() && change.getResumable()))) {
       stopAfterRefusal(task, change.getReason());
     } else {
       changeState(
           task,
           change,
           state.isFormat3() ? Set.of() : Set.copyOf(update.getDetachedStepIndexesList()));
-      if (isCancelling(task) && task.getProgress().getTimedOut()) {
+      if (isCancelling(task) && task.getProgress().buildMessage().getTimedOut()) {
         resumeAfterTimeout(task);
       }
     }
@@ -202,7 +204,7 @@ final class TaskApplier {
 
   /** An open effect counts too, because it is dropped if its attempt does not apply. */
   private static boolean hasInterruptedEffect(Task task) {
-    return task.getProgress().getHasDroppedEffect()
+    return task.getProgress().buildMessage().getHasDroppedEffect()
         || task.getOpenSteps().stream()
             .map(OpenStep::getRecord)
             .anyMatch(step -> step.getKind() == STEP_KIND_EFFECT && !step.getUninterruptible());
@@ -220,26 +222,30 @@ final class TaskApplier {
   }
 
   private void changeState(Task task, StateChanged.Builder change, Set<Integer> detachedIndexes) {
-    TaskProgress.Builder progress = tasks.editProgress(task);
-    if (change.getState() == TASK_STATE_CANCELLED && progress.getTimedOut()) {
+    ProgressEditor progress = tasks.editProgress(task);
+    if (change.getState() == TASK_STATE_CANCELLED && progress.buildMessage().getTimedOut()) {
       change.setState(TASK_STATE_FAILED).setReason("The task's timeout has passed.");
     }
     if (change.getState() == progress.getState()) {
       return;
     }
-    progress.setState(change.getState());
-    if (change.getState() == TASK_STATE_SUSPENDED) {
-      Suspensions.recordSuspension(task, progress, change.getResumable());
-    }
-    if (change.getState() == TASK_STATE_COMPENSATING) {
-      // After a retry, the only steps that are left to interrupt would be the detached effects.
-      boolean isResumed = progress.getCompensating() && !state.isBeforeFormat5();
-      progress.setCompensating(true);
-      if (!isResumed) {
-        interruptTask(task, detachedIndexes);
-      }
+    // After a retry, the only steps that are left to interrupt would be the detached effects.
+    boolean isResumed = progress.getCompensating() && !state.isBeforeFormat5();
+    long calendarMillis = state.getCalendarMillis(task);
+    progress.editMessage(
+        message -> {
+          message.setState(change.getState());
+          if (change.getState() == TASK_STATE_SUSPENDED) {
+            Suspensions.recordSuspension(task, message, change.getResumable());
+          } else if (change.getState() == TASK_STATE_COMPENSATING) {
+            message.setCompensating(true);
+          } else if (Task.isFinalState(change.getState())) {
+            message.setFinishedAtMillis(calendarMillis).clearQueuedSignals();
+          }
+        });
+    if (change.getState() == TASK_STATE_COMPENSATING && !isResumed) {
+      interruptTask(task, detachedIndexes);
     } else if (task.isFinished()) {
-      progress.setFinishedAtMillis(state.getCalendarMillis(task)).clearQueuedSignals();
       interruptTask(task, Set.of());
     }
     if (change.getState() == TASK_STATE_SUSPENDED || progress.getTerminated()) {
@@ -262,7 +268,7 @@ final class TaskApplier {
   }
 
   private CommandResult cancelTask(Task task, CancelRequested request) {
-    TaskProgressOrBuilder progress = task.getProgress();
+    TaskProgress progress = task.getProgress().buildMessage();
     boolean followsTimeout =
         progress.getTimedOut()
             && !request.getTimedOut()
@@ -276,9 +282,12 @@ final class TaskApplier {
     }
     tasks
         .editProgress(task)
-        .setCancelRequested(true)
-        .setTimedOut(request.getTimedOut() || followsTimeout)
-        .setCancelledAfterTimeout(followsTimeout);
+        .editMessage(
+            message ->
+                message
+                    .setCancelRequested(true)
+                    .setTimedOut(request.getTimedOut() || followsTimeout)
+                    .setCancelledAfterTimeout(followsTimeout));
     state.appendEvent(task, HistoryEvent.newBuilder().setCancelRequested(request));
     if (task.getProgress().getStepCount() == 0) {
       // There is nothing to compensate, so the task ends even if no worker offers its type.
@@ -304,7 +313,7 @@ final class TaskApplier {
     boolean changesVersion =
         command.getTypeVersion() != 0
             && command.getTypeVersion() != task.getProgress().getTypeVersion();
-    if (task.isActive() && task.getProgress().getRetried()) {
+    if (task.isActive() && task.getProgress().buildMessage().getRetried()) {
       return changesVersion && !state.isFormat3()
           ? correctVersion(task, command)
           : CommandResults.DUPLICATE;
@@ -315,7 +324,7 @@ final class TaskApplier {
     if (changesVersion) {
       ownership.moveTask(task, command.getTypeVersion());
     }
-    tasks.editProgress(task).setRetried(true);
+    tasks.editProgress(task).editMessage(progress -> progress.setRetried(true));
     changeState(
         task,
         StateChanged.newBuilder()
@@ -341,7 +350,7 @@ final class TaskApplier {
     if (task.isFinished()) {
       return CommandResults.rejectTaskState("skip a compensation of", task);
     }
-    tasks.editProgress(task).setHasSkippedCompensation(true);
+    tasks.editProgress(task).editMessage(progress -> progress.setHasSkippedCompensation(true));
     state.appendEvent(task, HistoryEvent.newBuilder().setCompensationSkipped(command.getSkip()));
     if (task.getProgress().getState() == TASK_STATE_COMPENSATION_FAILED) {
       changeState(task, StateChanged.newBuilder().setState(getResumedState(task)));
@@ -384,7 +393,7 @@ final class TaskApplier {
           ? CommandResults.DUPLICATE
           : CommandResults.rejectTaskState("terminate", task);
     }
-    tasks.editProgress(task).setTerminated(true);
+    tasks.editProgress(task).editMessage(progress -> progress.setTerminated(true));
     changeState(
         task,
         StateChanged.newBuilder()

@@ -15,24 +15,23 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
+import dev.baton.core.state.TaskKey;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectKeys;
-import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.InputBodies;
 import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.Messages;
 import dev.baton.protocol.OpenStepRecord;
-import dev.baton.protocol.SendPolicy;
-import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.StepRules;
 import dev.baton.protocol.StepScheduled;
-import dev.baton.protocol.StepScheduledOrBuilder;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.UpdateTask;
+import dev.baton.protocol.wire.Slice;
+import dev.baton.protocol.wire.WireWriter;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +39,10 @@ import org.jspecify.annotations.Nullable;
 final class UpdateApplier {
   private static final long MAX_SLEEP_START_DELAY_MILLIS = 50;
 
-  private final String clusterName;
+  private static final Slice DEFAULT_METHOD = Slice.encodeText("POST");
+
+  private final WireWriter recordWriter = new WireWriter();
+  private final EffectKeys.Deriver effectKeys;
   private final ShardState state;
   private final ApplyObserver observer;
   private final StepTransitions steps;
@@ -60,7 +62,7 @@ final class UpdateApplier {
       CallApplier calls,
       DataLossApplier losses,
       LocalEffectApplier localEffects) {
-    this.clusterName = clusterName;
+    effectKeys = new EffectKeys.Deriver(clusterName);
     this.state = state;
     this.observer = observer;
     this.steps = steps;
@@ -71,57 +73,50 @@ final class UpdateApplier {
     this.localEffects = localEffects;
   }
 
-  CommandResult applyUpdate(UpdateTask command) {
-    TaskUpdate update = command.getUpdate();
-    ExecutionId execution = update.getExecution();
-    Task task = state.getTasks().findLiveTask(execution.getTaskId());
+  CommandResult applyUpdate(UpdateView update) {
+    Task task = state.getTasks().findLiveTask(update.task);
     if (task == null) {
       return CommandResults.STALE;
     }
-    if (!task.isCurrentExecution(execution)) {
-      return rejectExecution(task, execution);
+    if (update.epoch != task.getGroup().getEpoch()) {
+      return rejectEpoch(task, update.epoch);
     }
-    if (update.getFirstStepIndex() != task.getProgress().getStepCount()
-        || (update.hasLocalReport() && !localEffects.applyReport(task, update.getLocalReport()))) {
+    if (!task.hasGeneration(update.instance, update.generation)) {
+      return CommandResults.STALE;
+    }
+    UpdateTask command = update.getOtherFields();
+    TaskUpdate changes = command.getUpdate();
+    if (update.firstStepIndex != task.getProgress().getStepCount()
+        || (changes.hasLocalReport()
+            && !localEffects.applyReport(task, changes.getLocalReport()))) {
       steps.invalidateExecution(task);
       return CommandResults.STALE;
     }
     String refusal =
         command.getIsRefusal() && !state.isFormat3()
-            ? update.getStateChange().getReason()
+            ? changes.getStateChange().getReason()
             : findLimitError(task, update);
     if (refusal != null) {
-      refuseUpdate(task, command, refusal);
+      refuseUpdate(task, update.parseMessage(), refusal);
       return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", refusal);
     }
-    task.setUpdateStamp(Messages.computeUpdateStamp(execution));
-    if (update.getLabelsCount() > 0) {
-      state.getTasks().putLabels(task, update.getLabelsMap());
+    task.setUpdateStamp(Messages.computeUpdateStamp(update.term, update.epoch));
+    if (changes.getLabelsCount() > 0) {
+      state.getTasks().putLabels(task, changes.getLabelsMap());
     }
     long timerStartMillis = computeTimerStartMillis(task, update);
-    int permitIndex = 0;
-    for (StepDefinition definition : update.getStepsList()) {
-      boolean hasPermit =
-          permitIndex < command.getPermitsCount()
-              && command.getPermits(permitIndex).getStepIndex()
-                  == task.getProgress().getStepCount();
-      scheduleStep(
-          task,
-          definition,
-          hasPermit ? command.getPermits(permitIndex++).getPolicy() : null,
-          timerStartMillis);
+    for (StepView step : update.steps) {
+      scheduleStep(task, update.task, step, timerStartMillis);
     }
     Map<Integer, Integer> consumedSignals =
-        state.isFormat3() ? Map.of() : signals.deliverQueuedSignals(task, update.getStepsList());
-    if (update.hasStateChange()) {
-      tasks.applyReportedState(task, update);
+        state.isFormat3() ? Map.of() : signals.deliverQueuedSignals(task, update.steps);
+    if (changes.hasStateChange()) {
+      tasks.applyReportedState(task, changes);
     }
     state
         .getTasks()
         .editProgress(task)
-        .setBlocked(
-            update.hasBlockedAtCompletedCount()
-                && update.getBlockedAtCompletedCount() == task.getCompletedStepCount());
+        .setBlocked(update.isBlockedAt(task.getCompletedStepCount()));
     if (command.getSpeculativeSignalsCount() > 0
         && !consumedSignals.entrySet().containsAll(command.getSpeculativeSignalsMap().entrySet())) {
       steps.invalidateExecution(task);
@@ -129,36 +124,34 @@ final class UpdateApplier {
     return CommandResults.OK;
   }
 
-  private static CommandResult rejectExecution(Task task, ExecutionId execution) {
-    if (execution.getEpoch() == task.getGroup().getEpoch()) {
-      return CommandResults.STALE;
-    }
+  private static CommandResult rejectEpoch(Task task, long epoch) {
     return CommandResults.buildRejection(
         RESULT_CODE_OWNER_EPOCH_MISMATCH,
         "Cannot update the task with id=%s: owner_epoch=%d, expected %d.",
         task.getId(),
-        execution.getEpoch(),
+        epoch,
         task.getGroup().getEpoch());
   }
 
-  private @Nullable String findLimitError(Task task, TaskUpdate update) {
-    if (update.getLabelsCount() > 0
-        && Sets.union(task.getHeader().getLabelsMap().keySet(), update.getLabelsMap().keySet())
+  private @Nullable String findLimitError(Task task, UpdateView update) {
+    TaskUpdate changes = update.getOtherFields().getUpdate();
+    if (changes.getLabelsCount() > 0
+        && Sets.union(task.getHeader().getLabelsMap().keySet(), changes.getLabelsMap().keySet())
                 .size()
             > LabelRules.MAX_LABEL_COUNT) {
       return "The task would exceed the limit of " + LabelRules.MAX_LABEL_COUNT + " labels.";
     }
     boolean usesReserve = usesCompensationReserve(task);
     int maxStepCount = getMaxStepCount(usesReserve);
-    if (update.getFirstStepIndex() + update.getStepsCount() > maxStepCount) {
+    if (update.firstStepIndex + update.steps.size() > maxStepCount) {
       return "The task would exceed the limit of " + maxStepCount + " steps.";
     }
     int maxBytes = usesReserve ? Limits.MAX_COMPENSATING_HISTORY_BYTES : Limits.MAX_HISTORY_BYTES;
     long freeBytes = maxBytes - task.getProgress().getHistoryBytes();
     // The size is computed only near the limit.
-    if (update.getStepsCount() > 0
+    if (!update.steps.isEmpty()
         && freeBytes < Limits.MAX_WORKER_FRAME_BYTES
-        && freeBytes < InputBodies.computeRestoredBytes(update)) {
+        && freeBytes < InputBodies.computeRestoredBytes(update.parseMessage().getUpdate())) {
       return "The task's history would exceed the limit of " + maxBytes + " bytes.";
     }
     return null;
@@ -197,12 +190,9 @@ final class UpdateApplier {
                     .setDefinition(step.toBuilder().clearRequest())));
     steps.recordCompletion(
         task,
+        stepIndex,
         step.getKind(),
-        StepCompleted.newBuilder()
-            .setStepIndex(stepIndex)
-            .setResult(StepResult.newBuilder().setOutcome(OUTCOME_NOT_APPLIED).setRefusal(refusal))
-            .build(),
-        state.getTimeMillis());
+        StepResult.newBuilder().setOutcome(OUTCOME_NOT_APPLIED).setRefusal(refusal).build());
   }
 
   /**
@@ -210,12 +200,12 @@ final class UpdateApplier {
    * takeover delayed its code. Beside other steps a timer may be a timeout, which must not be
    * shortened.
    */
-  private long computeTimerStartMillis(Task task, TaskUpdate update) {
+  private long computeTimerStartMillis(Task task, UpdateView update) {
     boolean isOnlySleeping =
-        update.getStepsCount() == 1
-            && update.getSteps(0).getKind() == STEP_KIND_SLEEP
-            && update.hasBlockedAtCompletedCount()
-            && task.getCompletedStepCount() == task.getProgress().getStepCount();
+        update.steps.size() == 1
+            && update.steps.getFirst().kind == STEP_KIND_SLEEP
+            && update.isBlocked()
+            && task.getOpenStepCount() == 0;
     long lastResultAtMillis = task.getProgress().getLastResultAtMillis();
     // A start in format 3 has its log time in the header instead.
     long runnableAtMillis =
@@ -228,106 +218,147 @@ final class UpdateApplier {
   }
 
   private void scheduleStep(
-      Task task, StepDefinition definition, @Nullable SendPolicy permit, long timerStartMillis) {
+      Task task, TaskKey taskKey, StepView definition, long timerStartMillis) {
     int stepIndex = task.getProgress().getStepCount();
     state.getTasks().editProgress(task).setStepCount(stepIndex + 1);
-    StepScheduled.Builder scheduled =
-        StepScheduled.newBuilder().setStepIndex(stepIndex).setDefinition(definition);
-    if (definition.getKind() == STEP_KIND_LOCAL) {
-      scheduled.getDefinitionBuilder().clearLocalValue();
-    } else if (definition.getLocal()) {
-      scheduled.setEffectKey(
-          EffectKeys.deriveLocalKey(
-              task.getId(), task.getInstance(), task.getStartedAtMillis(), definition));
-    } else if (definition.getKind() == STEP_KIND_EFFECT) {
-      scheduled.setEffectKey(
-          EffectKeys.deriveKey(
-              clusterName,
-              task.buildStepId(stepIndex),
-              task.getStartedAtMillis(),
-              definition.getName()));
-    }
-    int sequence = state.appendEvent(task, HistoryEvent.newBuilder().setStepScheduled(scheduled));
+    Slice effectKey = deriveEffectKey(task, taskKey, stepIndex, definition);
+    WireWriter event = state.startEvent(task);
+    int startOffset = event.startMessage(HistoryEvent.STEP_SCHEDULED_FIELD_NUMBER);
+    event.writeInt(StepScheduled.STEP_INDEX_FIELD_NUMBER, stepIndex);
+    definition.writeDefinition(event, StepScheduled.DEFINITION_FIELD_NUMBER);
+    event.writeBytes(StepScheduled.EFFECT_KEY_FIELD_NUMBER, effectKey).finishMessage(startOffset);
+    int sequence = state.finishEvent(task, definition.removedBodyBytes);
 
     StepResult result = takeImmediateResult(task, definition);
-    if (result == null) {
-      openStep(task, scheduled, sequence, permit, timerStartMillis);
+    if (result != null) {
+      steps.recordCompletion(task, stepIndex, definition.kind, result);
+      return;
+    }
+    WireWriter record = startRecord(stepIndex, definition, timerStartMillis);
+    if (OpenStep.isCallKind(definition.kind)) {
+      record
+          .writeBytes(OpenStepRecord.NAME_FIELD_NUMBER, definition.name)
+          .writeBytes(OpenStepRecord.PROVIDER_FIELD_NUMBER, definition.provider)
+          .writeBytes(OpenStepRecord.EFFECT_KEY_FIELD_NUMBER, effectKey)
+          .writeInt(OpenStepRecord.SCHEDULED_SEQUENCE_FIELD_NUMBER, sequence)
+          .writeInt(
+              OpenStepRecord.REQUEST_BYTES_FIELD_NUMBER,
+              definition.requestBytes + definition.removedBodyBytes);
+      openCall(task, stepIndex, definition, record);
     } else {
-      steps.recordCompletion(
-          task,
-          definition.getKind(),
-          StepCompleted.newBuilder().setStepIndex(stepIndex).setResult(result).build(),
-          state.getTimeMillis());
+      state.getSteps().createStep(task, stepIndex, finishRecord(record, definition));
     }
   }
 
-  private @Nullable StepResult takeImmediateResult(Task task, StepDefinition definition) {
-    if (definition.getKind() == STEP_KIND_LOCAL) {
-      return StepRules.buildLocalResult(definition);
+  /** Returns an empty key for a step that is no effect. */
+  private Slice deriveEffectKey(Task task, TaskKey taskKey, int stepIndex, StepView definition) {
+    if (definition.isLocal && definition.kind != STEP_KIND_LOCAL) {
+      return Slice.encodeText(
+          EffectKeys.deriveLocalKey(
+              task.getId(),
+              task.getInstance(),
+              task.getStartedAtMillis(),
+              definition.parseMessage()));
     }
-    if (isInterrupted(task, definition) && !losses.mayHaveSent(task, definition.getKind())) {
+    return definition.kind == STEP_KIND_EFFECT
+        ? effectKeys.deriveKey(
+            taskKey.id(),
+            taskKey.hash(),
+            task.getInstance(),
+            task.getStartedAtMillis(),
+            stepIndex,
+            definition.name)
+        : Slice.EMPTY;
+  }
+
+  private @Nullable StepResult takeImmediateResult(Task task, StepView definition) {
+    if (definition.kind == STEP_KIND_LOCAL) {
+      return StepRules.buildLocalResult(definition.parseMessage());
+    }
+    if (isInterrupted(task, definition) && !losses.mayHaveSent(task, definition.kind)) {
       return StepTransitions.buildInterruptedResult(INTERRUPTION_TASK_STOPPING);
     }
     ByteString value =
-        definition.getKind() == STEP_KIND_SIGNAL && state.isFormat3()
-            ? signals.takeQueuedSignal(task, definition.getSignalName())
+        definition.kind == STEP_KIND_SIGNAL && state.isFormat3()
+            ? signals.takeQueuedSignal(task, definition.signalName.decodeText())
             : null;
     return value == null ? null : StepTransitions.buildValueResult(value);
   }
 
-  private static boolean isInterrupted(Task task, StepDefinition definition) {
-    return task.isStopping() && !definition.getCompensation() && !definition.getUninterruptible();
+  private static boolean isInterrupted(Task task, StepView definition) {
+    return task.isStopping() && !definition.isCompensation && !definition.isUninterruptible;
   }
 
-  private void openStep(
-      Task task,
-      StepScheduledOrBuilder scheduled,
-      int sequence,
-      @Nullable SendPolicy permit,
-      long timerStartMillis) {
-    StepDefinition definition = scheduled.getDefinition();
-    OpenStepRecord.Builder record =
-        OpenStepRecord.newBuilder()
-            .setStepIndex(scheduled.getStepIndex())
-            .setKind(definition.getKind())
-            .setState(STEP_STATE_PENDING)
-            .setScheduledAtMillis(state.getTimeMillis())
-            .setCompensation(definition.getCompensation())
-            .setUninterruptible(definition.getUninterruptible())
-            .setSignalName(definition.getSignalName());
-    if (definition.hasDurationMillis() || definition.getKind() == STEP_KIND_SLEEP) {
-      record.setDueAtMillis(
-          TaskApplier.computeDeadlineMillis(timerStartMillis, definition.getDurationMillis()));
+  /**
+   * Starts a serialized {@link OpenStepRecord}. Its fields are written in the order of their
+   * numbers.
+   */
+  private WireWriter startRecord(int stepIndex, StepView definition, long timerStartMillis) {
+    WireWriter record =
+        recordWriter
+            .clear()
+            .writeInt(OpenStepRecord.STEP_INDEX_FIELD_NUMBER, stepIndex)
+            .writeInt(OpenStepRecord.KIND_FIELD_NUMBER, definition.kind.getNumber())
+            .writeLong(OpenStepRecord.SCHEDULED_AT_MILLIS_FIELD_NUMBER, state.getTimeMillis());
+    if (definition.hasDuration || definition.kind == STEP_KIND_SLEEP) {
+      record.writePresentLong(
+          OpenStepRecord.DUE_AT_MILLIS_FIELD_NUMBER,
+          TaskApplier.computeDeadlineMillis(timerStartMillis, definition.durationMillis));
     }
-    boolean mayHaveApplied = false;
-    if (OpenStep.isCallKind(definition.getKind())) {
-      record
-          .setName(definition.getName())
-          .setProvider(definition.getRequest().getProvider())
-          .setEffectKey(scheduled.getEffectKey())
-          .setScheduledSequence(sequence)
-          .setCalendarOffsetMillis(state.getCalendarOffsetMillis())
-          .setRequestBytes(InputBodies.computeRestoredBytes(definition.getRequest()));
-      if (definition.getLocal()) {
-        localEffects.openEffect(task, definition, record, isInterrupted(task, definition));
-        return;
-      }
-      String method = definition.getRequest().getMethod();
-      if (!method.equals("POST") && !state.isBeforeFormat7()) {
-        record.setMethod(method);
-      }
-      mayHaveApplied = losses.addLostAttempt(task, record);
-      if (permit != null && !mayHaveApplied && !state.isProviderPaused(record.getProvider())) {
-        calls.openAttempt(record, permit);
+    return record
+        .writeBoolean(OpenStepRecord.COMPENSATION_FIELD_NUMBER, definition.isCompensation)
+        .writeBytes(OpenStepRecord.SIGNAL_NAME_FIELD_NUMBER, definition.signalName);
+  }
+
+  private Slice finishRecord(WireWriter record, StepView definition) {
+    record.writeInt(OpenStepRecord.STATE_FIELD_NUMBER, STEP_STATE_PENDING.getNumber());
+    if (OpenStep.isCallKind(definition.kind)) {
+      record.writeSignedLong(
+          OpenStepRecord.CALENDAR_OFFSET_MILLIS_FIELD_NUMBER, state.getCalendarOffsetMillis());
+      if (!definition.method.hasSameBytes(DEFAULT_METHOD)
+          && !definition.isLocal
+          && !state.isBeforeFormat7()) {
+        record.writeBytes(OpenStepRecord.METHOD_FIELD_NUMBER, definition.method);
       }
     }
-    OpenStep step = state.getSteps().createStep(task, record.build());
-    if (isInterrupted(task, definition)) {
-      steps.interruptStep(step, INTERRUPTION_TASK_STOPPING);
-    } else if (mayHaveApplied) {
-      steps.updateCall(step, record);
-    } else if (step.isCall() && !step.hasOpenPermit()) {
+    return record
+        .writeBoolean(OpenStepRecord.UNINTERRUPTIBLE_FIELD_NUMBER, definition.isUninterruptible)
+        .getSlice();
+  }
+
+  private void openCall(Task task, int stepIndex, StepView definition, WireWriter record) {
+    if (definition.isLocal || losses.mayHaveSent(task, definition.kind)) {
+      OpenStepRecord.Builder builder =
+          finishRecord(record, definition).parseMessage(OpenStepRecord.parser()).toBuilder();
+      if (definition.isLocal) {
+        localEffects.openEffect(
+            task, definition.parseMessage(), builder, isInterrupted(task, definition));
+      } else {
+        openHeldEffect(task, builder, isInterrupted(task, definition));
+      }
+      return;
+    }
+    if (definition.permitPolicy != null && !isPaused(definition.provider)) {
+      calls.writeFirstAttempt(record, definition.kind, definition.permitPolicy);
+    }
+    OpenStep step = state.getSteps().createStep(task, stepIndex, finishRecord(record, definition));
+    if (!step.hasOpenPermit()) {
       observer.onCallWaiting(step);
     }
+  }
+
+  private void openHeldEffect(Task task, OpenStepRecord.Builder record, boolean isInterrupted) {
+    losses.addLostAttempt(task, record);
+    OpenStep step = state.getSteps().createStep(task, record.build());
+    if (isInterrupted) {
+      steps.interruptStep(step, INTERRUPTION_TASK_STOPPING);
+    } else {
+      steps.updateCall(step, record);
+    }
+  }
+
+  private boolean isPaused(Slice provider) {
+    return state.getRecord().getPausedProvidersCount() > 0
+        && state.isProviderPaused(provider.decodeText());
   }
 }

@@ -5,6 +5,7 @@ import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.apply.Completion;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.state.Checkpoints;
 import dev.baton.core.state.DataLosses;
@@ -105,7 +106,7 @@ final class OwnerNotifier {
         task,
         TaskNotification.newBuilder()
             .setStarted(specification)
-            .setStartedAtMillis(task.getHeader().getStartedAtMillis()));
+            .setStartedAtMillis(task.getStartedAtMillis()));
   }
 
   void restartExecution(Task task) {
@@ -141,17 +142,18 @@ final class OwnerNotifier {
     speculations.remove(new StepKey(task, stepIndex));
   }
 
-  void announceCompletion(Task task, StepKind kind, StepCompleted completion) {
-    Speculation speculation = speculations.remove(new StepKey(task, completion.getStepIndex()));
+  void announceCompletion(
+      Task task, int stepIndex, StepKind kind, int attemptCount, Completion completion) {
+    Speculation speculation = speculations.remove(new StepKey(task, stepIndex));
     if (!task.isActive()) {
       return;
     }
     // Only the worker gives an effect a value.
     boolean hasResult =
         kind == STEP_KIND_LOCAL
-            || (kind == STEP_KIND_EFFECT && !completion.getResult().getValue().isEmpty());
+            || (kind == STEP_KIND_EFFECT && !completion.getOutline().getValue().isEmpty());
     if (speculation != null && isCurrentExecution(task, speculation.execution())) {
-      if (!speculation.result().equals(completion.getResult())) {
+      if (!completion.isSpeculative() && !speculation.result().equals(completion.buildResult())) {
         return; // The speculative command will invalidate the execution.
       }
       hasResult = true;
@@ -160,8 +162,8 @@ final class OwnerNotifier {
     sendNotification(
         task,
         hasResult
-            ? notification.setConfirmedStepIndex(completion.getStepIndex())
-            : notification.setCompleted(completion));
+            ? notification.setConfirmedStepIndex(stepIndex)
+            : notification.setCompleted(completion.buildEvent(stepIndex, attemptCount)));
   }
 
   void announcePermit(OpenStep step, boolean isGranted) {

@@ -4,6 +4,8 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
 
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.CommandResults;
+import dev.baton.core.apply.Completion;
+import dev.baton.core.apply.EntryView;
 import dev.baton.core.apply.StateMachine;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
@@ -18,7 +20,6 @@ import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
-import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskSpecification;
@@ -116,10 +117,13 @@ public final class ShardLeader implements ApplyObserver {
     return term == context.term() && context.proposals().isNextEntry(entry.getSequence());
   }
 
-  public void applyEntry(long index, LogEntry entry) {
+  public void applyEntry(long index, EntryView entry) {
     long nowNanos = context.getNanos();
     long proposedAtNanos = context.proposals().acknowledgeEntry(nowNanos);
-    context.lease().recordCommit(proposedAtNanos, entry.getSendLeaseExtensionMillis(), nowNanos);
+    context
+        .lease()
+        .recordCommit(
+            proposedAtNanos, entry.getOtherFields().getSendLeaseExtensionMillis(), nowNanos);
     context.environment().metrics().recordCommitLatency(nowNanos - proposedAtNanos);
     stateMachine.applyEntry(index, context.term(), entry);
   }
@@ -278,8 +282,9 @@ public final class ShardLeader implements ApplyObserver {
   }
 
   @Override
-  public void onStepCompleted(Task task, StepKind kind, StepCompleted completion) {
-    owners.announceCompletion(task, kind, completion);
+  public void onStepCompleted(
+      Task task, int stepIndex, StepKind kind, int attemptCount, Completion completion) {
+    owners.announceCompletion(task, stepIndex, kind, attemptCount, completion);
   }
 
   @Override

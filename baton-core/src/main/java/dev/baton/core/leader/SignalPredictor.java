@@ -78,8 +78,7 @@ final class SignalPredictor {
 
   private static @Nullable QueuedSignal findQueuedSignal(Task task, String name, int skippedCount) {
     int matchCount = 0;
-    for (int index = 0; index < task.getProgress().getQueuedSignalsCount(); index++) {
-      QueuedSignal signal = task.getProgress().getQueuedSignals(index);
+    for (QueuedSignal signal : task.listQueuedSignals()) {
       if (signal.getName().equals(name) && matchCount++ == skippedCount) {
         return signal;
       }

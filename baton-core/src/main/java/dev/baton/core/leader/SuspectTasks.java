@@ -1,7 +1,6 @@
 package dev.baton.core.leader;
 
-import dev.baton.protocol.Command;
-import dev.baton.protocol.LogEntry;
+import dev.baton.core.apply.EntryView;
 import dev.baton.protocol.SuspectTask;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -17,19 +16,15 @@ public final class SuspectTasks {
 
   private final SequencedMap<String, SuspectTask> suspectsByTaskId = new LinkedHashMap<>();
 
-  public void observeEntry(LogEntry entry) {
-    for (SuspectTask suspect : entry.getSuspectTasksList()) {
+  public void observeEntry(EntryView entry) {
+    for (SuspectTask suspect : entry.getOtherFields().getSuspectTasksList()) {
       suspectsByTaskId.putLast(suspect.getTaskId(), suspect);
       if (suspectsByTaskId.size() > MAX_SUSPECT_COUNT) {
         suspectsByTaskId.pollFirstEntry();
       }
     }
     if (!suspectsByTaskId.isEmpty()) {
-      for (Command command : entry.getCommandsList()) {
-        if (command.hasUpdateTask()) {
-          suspectsByTaskId.remove(command.getUpdateTask().getUpdate().getExecution().getTaskId());
-        }
-      }
+      entry.listUpdatedTaskIds().forEach(suspectsByTaskId::remove);
     }
   }
 

@@ -19,6 +19,15 @@ public interface StateStore extends StateReader {
    */
   void appendEvents(List<EventRun> runs);
 
+  /**
+   * As {@link #appendEvents}, but the store keeps {@code batch} for as long as it needs. Returns an
+   * empty batch for the caller's next events.
+   */
+  default EventBatch exchangeEvents(EventBatch batch) {
+    appendEvents(batch.listRuns());
+    return batch.clear();
+  }
+
   /** Announces that the tasks after {@code expiredKey} in the queue of histories expire next. */
   default void prefetchExpiries(byte[] expiredKey) {}
 }

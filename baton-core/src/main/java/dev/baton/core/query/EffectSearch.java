@@ -77,13 +77,7 @@ final class EffectSearch {
 
   private void searchOpenSteps(ShardState state, int slot) {
     Set<String> missingKeys = missingKeysBySlot.get(slot);
-    byte[] prefix = StateKeys.encodeSlotPrefix(slot);
-    for (Task task :
-        state
-            .getTasks()
-            .getLiveTasks()
-            .subMap(prefix, StateKeys.computePrefixEnd(prefix))
-            .values()) {
+    for (Task task : state.getTasks().listLiveTasks(slot)) {
       var candidate = new Candidate(task.buildStepId(0), new HistoryReader(state, task));
       for (OpenStep step : task.getOpenSteps()) {
         if (missingKeys.remove(step.getRecord().getEffectKey())) {

@@ -19,7 +19,6 @@ import dev.baton.protocol.TaskSummary;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +45,9 @@ final class TaskListing {
     limit = Math.max(1, query.getLimit());
     fromKey = StateKeys.computeResumeKey(StateKeys.encodeArchivePrefix(), query.getAfter());
     Source source = new Source();
-    for (Map.Entry<byte[], Task> entry :
-        state.getTasks().getLiveTasks().tailMap(fromKey).entrySet()) {
-      if (!source.examineTask(entry.getKey(), entry.getValue())) {
+    for (Task task : state.getTasks().getLiveTasks(StateKeys.findFirstSlot(fromKey))) {
+      byte[] key = StateKeys.encodeArchiveKey(task.getId());
+      if (Arrays.compareUnsigned(key, fromKey) >= 0 && !source.examineTask(key, task)) {
         break;
       }
     }

@@ -43,36 +43,41 @@ public final class AttachmentTable {
   /** {@code key} must be that of a queued signal, a saved outcome or a provisional decline. */
   public void putValue(Task task, byte[] key, byte[] value) {
     transaction.putValue(Keyspace.INDEX, key, value);
-    ByteString suffixes = task.progress.getAttachmentKeySuffixes();
-    ByteString suffix = getSuffix(key);
+    tasks.editProgress(task).editMessage(progress -> addSuffix(progress, getSuffix(key)));
+  }
+
+  private static void addSuffix(TaskProgress.Builder progress, ByteString suffix) {
+    ByteString suffixes = progress.getAttachmentKeySuffixes();
     if (suffixes.size() >= MAX_LIST_BYTES) {
-      tasks.editProgress(task).clearAttachmentKeySuffixes();
-    } else if (task.progress.hasAttachmentKeySuffixes()
+      progress.clearAttachmentKeySuffixes();
+    } else if (progress.hasAttachmentKeySuffixes()
         && findElement(suffixes, KEY_SUFFIX_BYTES, suffix) < 0) {
-      tasks.editProgress(task).setAttachmentKeySuffixes(suffixes.concat(suffix));
+      progress.setAttachmentKeySuffixes(suffixes.concat(suffix));
     }
   }
 
   public void deleteValue(Task task, byte[] key) {
     transaction.deleteValue(Keyspace.INDEX, key);
-    ByteString suffixes = task.progress.getAttachmentKeySuffixes();
+    ByteString suffixes = task.getProgress().buildMessage().getAttachmentKeySuffixes();
     int offset = findElement(suffixes, KEY_SUFFIX_BYTES, getSuffix(key));
     if (offset >= 0) {
+      ByteString remainder =
+          suffixes.substring(0, offset).concat(suffixes.substring(offset + KEY_SUFFIX_BYTES));
       tasks
           .editProgress(task)
-          .setAttachmentKeySuffixes(
-              suffixes.substring(0, offset).concat(suffixes.substring(offset + KEY_SUFFIX_BYTES)));
+          .editMessage(progress -> progress.setAttachmentKeySuffixes(remainder));
     }
   }
 
   /** Returns the keys of the records of a task that has not expired. */
   public List<byte[]> listKeys(Task task) {
-    if (!task.progress.hasAttachmentKeySuffixes()) {
+    TaskProgress progress = task.getProgress().buildMessage();
+    if (!progress.hasAttachmentKeySuffixes()) {
       return scanKeys(task.getInstance());
     }
     byte[] prefix = StateKeys.encodeAttachmentPrefix(task.getInstance());
     List<byte[]> keys = new ArrayList<>();
-    ByteString suffixes = task.progress.getAttachmentKeySuffixes();
+    ByteString suffixes = progress.getAttachmentKeySuffixes();
     for (int offset = 0; offset < suffixes.size(); offset += KEY_SUFFIX_BYTES) {
       keys.add(
           Bytes.concat(
@@ -97,15 +102,15 @@ public final class AttachmentTable {
 
   public SignalMatch matchSignal(Task task, SignalTask signal) {
     byte[] key = encodeSignalKey(task, signal);
-    ByteString hashes = task.progress.getSignalHashes();
+    TaskProgress progress = task.getProgress().buildMessage();
+    ByteString hashes = progress.getSignalHashes();
     int offset = hashes.isEmpty() ? -1 : findElement(hashes, SIGNAL_HASH_BYTES, hashSignalId(key));
     if (offset >= 0) {
       return hashes.substring(offset + SIGNAL_ID_HASH_BYTES).startsWith(hashDigest(signal))
           ? SignalMatch.SAME_VALUE
           : SignalMatch.OTHER_VALUE;
     }
-    byte[] digest =
-        task.progress.hasAttachmentKeySuffixes() ? null : transaction.getIndexValue(key);
+    byte[] digest = progress.hasAttachmentKeySuffixes() ? null : transaction.getIndexValue(key);
     if (digest == null) {
       return SignalMatch.ABSENT;
     }
@@ -116,8 +121,12 @@ public final class AttachmentTable {
 
   /** Remembers a signal for which {@link #matchSignal} has returned {@link SignalMatch#ABSENT}. */
   public void addSignal(Task task, SignalTask signal) {
-    byte[] key = encodeSignalKey(task, signal);
-    TaskProgress.Builder progress = tasks.editProgress(task);
+    tasks
+        .editProgress(task)
+        .editMessage(progress -> addSignal(progress, encodeSignalKey(task, signal), signal));
+  }
+
+  private void addSignal(TaskProgress.Builder progress, byte[] key, SignalTask signal) {
     ByteString hashes = progress.getSignalHashes();
     if (progress.hasAttachmentKeySuffixes() && hashes.size() < MAX_LIST_BYTES) {
       progress.setSignalHashes(hashes.concat(hashSignalId(key).concat(hashDigest(signal))));

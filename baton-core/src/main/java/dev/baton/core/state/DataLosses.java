@@ -6,7 +6,7 @@ import dev.baton.protocol.AttemptId;
 import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.StepKind;
-import dev.baton.protocol.TaskProgressOrBuilder;
+import dev.baton.protocol.TaskProgress;
 import java.util.List;
 
 /** Relates a shard's suspected and accepted data losses to the steps of its tasks. */
@@ -36,8 +36,11 @@ public final class DataLosses {
   public static List<DataLoss> listHoldingLosses(
       ShardState state, Task task, StepKind kind, int stepIndex) {
     List<DataLoss> losses = listLosses(state, task, kind);
-    TaskProgressOrBuilder progress = task.getProgress();
-    return losses.isEmpty() || stepIndex < progress.getReleasedStepCount()
+    if (losses.isEmpty()) {
+      return losses;
+    }
+    TaskProgress progress = task.getProgress().buildMessage();
+    return stepIndex < progress.getReleasedStepCount()
         ? losses
         : losses.stream()
             .filter(loss -> loss.getTimeMillis() >= progress.getReleasedAtMillis())
@@ -56,8 +59,7 @@ public final class DataLosses {
    * under a key that no resend would repeat.
    */
   public static boolean hasLostAttempt(OpenStep step) {
-    return step.mayHaveApplied()
-        && step.getRecord().getUncertainAttemptsList().contains(LOST_ATTEMPT);
+    return step.getFields().hasLostAttempt;
   }
 
   public static String selectReason(List<DataLoss> losses) {

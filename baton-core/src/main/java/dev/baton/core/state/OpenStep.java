@@ -1,5 +1,6 @@
 package dev.baton.core.state;
 
+import static dev.baton.core.state.RecordPool.NONE;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_ACCEPTED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED;
@@ -9,12 +10,12 @@ import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
-import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
 import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.AttemptId;
+import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.Outcome;
@@ -24,34 +25,50 @@ import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.wire.Slice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A step that has not completed. It changes through {@link StepTable}. */
-public final class OpenStep extends IntrusiveSet.Element {
-  /** How long a call may wait or be retried before it is listed as unresolved. */
-  private static final long LISTING_DELAY_MILLIS = 60_000;
+/**
+ * A view of a step that has not completed. It changes through {@link StepTable}. The step is a blob
+ * with a few numbers and its serialized record.
+ *
+ * <p>Each lookup creates another view, and the views of one step are equal. Once the step has
+ * closed, a view keeps what it has read last.
+ */
+public final class OpenStep {
+  // The offsets in the blob.
+  static final int INDEX = 0;
+  static final int TIMER_NUMBER = 4;
+  static final int REVISION = 8;
+  static final int FLAGS = 12;
+  static final int RECORD = 16;
 
-  /** How long an effect may wait for the outcome that its provider has announced. */
-  private static final long ACCEPTED_LISTING_DELAY_MILLIS = 600_000;
+  /** The bits of {@link #FLAGS}, which are not replicated. */
+  static final class Flag {
+    /** {@code Keyspace.LIVE} has a key for this step. */
+    static final int STORED = 1 << 0;
+
+    /** The value of that key is current. */
+    static final int SAVED = 1 << 1;
+
+    /** Derived from the record and the log time by {@link StepTable}. */
+    static final int LISTED = 1 << 2;
+
+    private Flag() {}
+  }
 
   private final Task task;
   private final int index;
-  OpenStepRecord record;
-  TimerQueue.@Nullable Timer timer;
 
-  /** Whether {@code Keyspace.LIVE} has a key for this step, and whether its value is current. */
-  boolean isStored;
+  // Copies of the record as of this revision.
+  private int revision;
+  private OpenStepFields fields = OpenStepFields.EMPTY;
+  private @Nullable OpenStepRecord record;
 
-  boolean isSaved;
-
-  /** Derived from the record and the log time by {@link StepTable}. */
-  boolean isListed;
-
-  OpenStep(Task task, OpenStepRecord record) {
+  OpenStep(Task task, int index) {
     this.task = task;
-    index = record.getStepIndex();
-    this.record = record;
+    this.index = index;
   }
 
   public static boolean isCallKind(StepKind kind) {
@@ -62,8 +79,97 @@ public final class OpenStep extends IntrusiveSet.Element {
     return task;
   }
 
+  /** Costs a parse after each change of the step. */
   public OpenStepRecord getRecord() {
+    getFields();
+    if (record == null) {
+      record = getBytes().parseMessage(OpenStepRecord.parser());
+      if (task.isInMemory()) {
+        task.getId(); // A caller that retains this view can then still build the step's ID.
+      }
+    }
     return record;
+  }
+
+  public StepKind getKind() {
+    return getFields().kind;
+  }
+
+  public int getAttemptCount() {
+    return getFields().attemptCount;
+  }
+
+  public int getUncertainAttemptCount() {
+    return getFields().uncertainAttemptCount;
+  }
+
+  /** Returns the end of a sleep or the step's timeout, or {@link Long#MAX_VALUE} for never. */
+  public long getDueAtMillis() {
+    return getFields().dueAtMillis;
+  }
+
+  /** Returns whether an operator has had the effect sent again. */
+  public boolean isResent() {
+    return getFields().hasResentAfterAttempt;
+  }
+
+  OpenStepFields getFields() {
+    int address = findAddress();
+    if (address != NONE && task.memory.blobs.getInt(address, REVISION) != revision) {
+      revision = task.memory.blobs.getInt(address, REVISION);
+      fields = new OpenStepFields(task.memory.blobs.getSlice(address, RECORD));
+      record = null;
+    }
+    return fields;
+  }
+
+  /** Returns {@link RecordPool#NONE} once the step has closed. */
+  int findAddress() {
+    return StepList.findAddress(task, index);
+  }
+
+  /** Returns the serialized record. */
+  Slice getBytes() {
+    return task.memory.blobs.getSlice(findAddress(), RECORD);
+  }
+
+  /** Replaces the record of an open step. */
+  void putBytes(Slice bytes) {
+    int address = findAddress();
+    int newAddress = writeRecord(task.memory, address, bytes);
+    StepList.replaceAddress(task, index, address, newAddress);
+  }
+
+  /** Returns the address of a step that is in no {@link StepList} yet. */
+  static int allocateStep(TaskMemory memory, int index, Slice bytes) {
+    int address = writeRecord(memory, NONE, bytes);
+    memory.blobs.putInt(address, INDEX, index);
+    memory.blobs.putInt(address, TIMER_NUMBER, NONE);
+    memory.blobs.putInt(address, FLAGS, 0);
+    return address;
+  }
+
+  private static int writeRecord(TaskMemory memory, int address, Slice bytes) {
+    int newAddress = memory.blobs.putSuffix(address, RECORD, bytes);
+    // The revision is odd, so that it differs from a new view's.
+    memory.blobs.putInt(newAddress, REVISION, 2 * ++memory.lastStepRevision + 1);
+    return newAddress;
+  }
+
+  boolean hasFlag(int flag) {
+    int address = findAddress();
+    return address != NONE && (task.memory.blobs.getInt(address, FLAGS) & flag) != 0;
+  }
+
+  void setFlag(int flag, boolean value) {
+    int address = findAddress();
+    int flags = task.memory.blobs.getInt(address, FLAGS);
+    task.memory.blobs.putInt(address, FLAGS, value ? flags | flag : flags & ~flag);
+  }
+
+  void markSaved() {
+    setFlag(Flag.STORED, true);
+    setFlag(Flag.SAVED, true);
   }
 
   public int getIndex() {
@@ -76,46 +182,30 @@ public final class OpenStep extends IntrusiveSet.Element {
 
   /** Returns whether a gateway sends this step. */
   public boolean isCall() {
-    return isCallKind(record.getKind()) && !record.getLocal();
+    return getFields().isCall();
   }
 
   public boolean hasOpenPermit() {
-    return record.getOpenPermitTerm() != 0;
+    return getFields().openPermitTerm != 0;
   }
 
   public boolean mayHaveApplied() {
-    return record.getUncertainAttemptsCount() > 0;
+    return getUncertainAttemptCount() > 0;
   }
 
   /** Returns whether {@code resend} has been applied before. */
   public boolean isRepeatedResend(ResendEffect resend) {
 
-    return record.hasResentAfterAttempt() && resend.getAttempt() <= record.getResentAfterAttempt();
+    return isResent() && resend.getAttempt() <= getRecord().getResentAfterAttempt();
   }
 
   /** Returns whether the step is in the listing of unresolved effects. */
   public boolean isListed() {
-    return isListed;
-  }
-
-  /**
-   * Returns the log time from which a query or an accepted effect is listed, or else {@link
-   * Long#MAX_VALUE}. Such a step keeps its state, which decides whether it is resent.
-   */
-  long getOverdueMillis() {
-    if (record.getKind() == STEP_KIND_QUERY) {
-      // The first attempt may take longer than the listing delay.
-      return record.getAttemptCount() == 1 && hasOpenPermit()
-          ? Long.MAX_VALUE
-          : getListingDeadlineMillis();
-    }
-    return record.getState() == STEP_STATE_ACCEPTED
-        ? record.getUncertainSinceMillis() + ACCEPTED_LISTING_DELAY_MILLIS
-        : Long.MAX_VALUE;
+    return hasFlag(Flag.LISTED);
   }
 
   public long getListingDeadlineMillis() {
-    return record.getScheduledAtMillis() + LISTING_DELAY_MILLIS;
+    return getFields().getListingDeadlineMillis();
   }
 
   /**
@@ -131,12 +221,12 @@ public final class OpenStep extends IntrusiveSet.Element {
     boolean isDeduplicated =
         windowMillis > 0
             && policy.getEndpointFingerprint() == getFirstPolicy(policy).getEndpointFingerprint();
-    return isDeduplicated ? record.getUncertainSinceMillis() + windowMillis : 0;
+    return isDeduplicated ? getRecord().getUncertainSinceMillis() + windowMillis : 0;
   }
 
   /** An attempt that was lost with the log is taken to have had the current policy. */
   public SendPolicy getFirstPolicy(SendPolicy currentPolicy) {
-    return record.hasPolicy() ? record.getPolicy() : currentPolicy;
+    return getRecord().hasPolicy() ? getRecord().getPolicy() : currentPolicy;
   }
 
   public boolean allowsAttempt(SendPolicy policy, long nowMillis) {
@@ -145,18 +235,13 @@ public final class OpenStep extends IntrusiveSet.Element {
 
   /** Like {@link #allowsAttempt}, once the open permit has expired. */
   public boolean allowsAttemptAfterPermit(SendPolicy policy, long nowMillis) {
-    return record.getState() != STEP_STATE_ACCEPTED && nowMillis < getResendDeadlineMillis(policy);
+    return getRecord().getState() != STEP_STATE_ACCEPTED
+        && nowMillis < getResendDeadlineMillis(policy);
   }
 
   /** Returns the result with which {@code report} completes this step, or null if it does not. */
   public @Nullable StepResult findFinalResult(ReportAttempt report) {
-    Outcome outcome =
-        switch (report.getResult().getStatus()) {
-          case ATTEMPT_STATUS_SUCCEEDED -> OUTCOME_SUCCEEDED;
-          case ATTEMPT_STATUS_ACCEPTED ->
-              record.getKind() == STEP_KIND_QUERY ? OUTCOME_SUCCEEDED : null;
-          default -> isFinalDecline(report, listUncertainAttempts()) ? OUTCOME_DECLINED : null;
-        };
+    Outcome outcome = findFinalOutcome(report.getResult().getStatus(), report.getAttempt());
     return outcome == null
         ? null
         : StepResult.newBuilder()
@@ -165,32 +250,42 @@ public final class OpenStep extends IntrusiveSet.Element {
             .build();
   }
 
+  /** Returns the outcome with which a result of {@code attempt} completes this step, or null. */
+  public @Nullable Outcome findFinalOutcome(AttemptStatus status, int attempt) {
+    return switch (status) {
+      case ATTEMPT_STATUS_SUCCEEDED -> OUTCOME_SUCCEEDED;
+      case ATTEMPT_STATUS_ACCEPTED -> getKind() == STEP_KIND_QUERY ? OUTCOME_SUCCEEDED : null;
+      default -> isFinalDecline(status, attempt, listUncertainAttempts()) ? OUTCOME_DECLINED : null;
+    };
+  }
+
   /** Returns the step's entry in a listing, without regard to {@link DataLosses}. */
   EffectSummary buildListingEntry() {
-    String reason = record.getReason().isEmpty() ? "provider_unavailable" : record.getReason();
-    if (record.getState() == STEP_STATE_UNRESOLVED) {
+    String reason =
+        getRecord().getReason().isEmpty() ? "provider_unavailable" : getRecord().getReason();
+    if (getRecord().getState() == STEP_STATE_UNRESOLVED) {
       return buildSummary().toBuilder().setReason(reason).build();
     }
     return buildSummary().toBuilder()
-        .setReason(record.getState() == STEP_STATE_ACCEPTED ? "outcome_overdue" : reason)
-        .setListedAtMillis(getOverdueMillis() + record.getCalendarOffsetMillis())
+        .setReason(getRecord().getState() == STEP_STATE_ACCEPTED ? "outcome_overdue" : reason)
+        .setListedAtMillis(getFields().getOverdueMillis() + getRecord().getCalendarOffsetMillis())
         .build();
   }
 
   public EffectSummary buildSummary() {
     EffectSummary.Builder summary = EffectSummary.newBuilder();
-    if (record.hasResentAfterAttempt()) {
-      summary.setResentAfterAttempt(record.getResentAfterAttempt());
+    if (getRecord().hasResentAfterAttempt()) {
+      summary.setResentAfterAttempt(getRecord().getResentAfterAttempt());
     }
     return summary
         .setStep(buildId())
-        .setStepName(record.getName())
-        .setProvider(record.getProvider())
-        .setEffectKey(record.getEffectKey())
-        .setReason(record.getReason())
-        .setListedAtMillis(record.getListedAtMillis())
-        .setAttemptCount(record.getAttemptCount())
-        .setLastStatusCode(record.getLastStatusCode())
+        .setStepName(getRecord().getName())
+        .setProvider(getRecord().getProvider())
+        .setEffectKey(getRecord().getEffectKey())
+        .setReason(getRecord().getReason())
+        .setListedAtMillis(getRecord().getListedAtMillis())
+        .setAttemptCount(getRecord().getAttemptCount())
+        .setLastStatusCode(getRecord().getLastStatusCode())
         .setCursor(ByteString.copyFrom(encodeListingKey()))
         .build();
   }
@@ -205,28 +300,31 @@ public final class OpenStep extends IntrusiveSet.Element {
 
   /** Returns when the step next needs a timer, or {@link Long#MAX_VALUE} for never. */
   public long getTimerMillis() {
-    long dueAtMillis = record.hasDueAtMillis() ? record.getDueAtMillis() : Long.MAX_VALUE;
-    if (record.getDeferralAtMillis() != 0) {
-      dueAtMillis = Math.min(dueAtMillis, record.getDeferralAtMillis());
-    }
-    boolean awaitsListing =
-        record.getKind() == STEP_KIND_EFFECT
-            && !hasOpenPermit()
-            && record.getState() == STEP_STATE_PENDING;
-    return awaitsListing ? Math.min(dueAtMillis, getListingDeadlineMillis()) : dueAtMillis;
+    return getFields().getTimerMillis();
   }
 
   public List<Integer> listUncertainAttempts() {
-    return Lists.transform(record.getUncertainAttemptsList(), AttemptId::getAttempt);
+    return Lists.transform(getRecord().getUncertainAttemptsList(), AttemptId::getAttempt);
   }
 
-  /** Returns whether {@code report} is a decline that no other attempt can have overridden. */
-  public static boolean isFinalDecline(ReportAttempt report, List<Integer> uncertainAttempts) {
-    return switch (report.getResult().getStatus()) {
+  /** Returns whether {@code status} is a decline that no other attempt can have overridden. */
+  public static boolean isFinalDecline(
+      AttemptStatus status, int attempt, List<Integer> uncertainAttempts) {
+    return switch (status) {
       case ATTEMPT_STATUS_DECLINED_STORED -> true;
       case ATTEMPT_STATUS_DECLINED ->
-          uncertainAttempts.stream().allMatch(attempt -> attempt == report.getAttempt());
+          uncertainAttempts.stream().allMatch(other -> other == attempt);
       default -> false;
     };
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof OpenStep step && index == step.index && task.equals(step.task);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * task.hashCode() + index;
   }
 }

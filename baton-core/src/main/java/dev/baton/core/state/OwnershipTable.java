@@ -19,8 +19,10 @@ public final class OwnershipTable {
 
   private final Map<GroupId, OwnershipGroup> groups = new LinkedHashMap<>();
   private final StateTransaction transaction;
+  private final TaskMemory memory;
 
-  OwnershipTable(StateTransaction transaction) {
+  OwnershipTable(StateTransaction transaction, TaskMemory memory) {
+    this.memory = memory;
     this.transaction = transaction;
   }
 
@@ -50,6 +52,7 @@ public final class OwnershipTable {
     for (OwnershipGroup group : List.copyOf(groups.values())) {
       if (group.isEmpty() && !(group.record.hasOwner() && group.record.getTerm() == currentTerm)) {
         groups.remove(group.record.getId());
+        memory.removeGroup(group);
         transaction.deleteValue(Keyspace.LIVE, StateKeys.encodeGroupKey(group.record.getId()));
       }
     }
@@ -66,7 +69,7 @@ public final class OwnershipTable {
   }
 
   OwnershipGroup addGroup(GroupRecord record) {
-    OwnershipGroup group = new OwnershipGroup(record);
+    OwnershipGroup group = memory.addGroup(record);
     groups.put(record.getId(), group);
     return group;
   }

@@ -10,12 +10,10 @@ import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.HistoryEvent;
-import dev.baton.protocol.InputBodies;
-import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.ShardRecordOrBuilder;
-import dev.baton.protocol.TaskHeader;
-import dev.baton.protocol.TaskProgress;
+import dev.baton.protocol.wire.Slice;
+import dev.baton.protocol.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +33,8 @@ public final class ShardState {
 
   private final StateStore store;
   private final StateTransaction transaction;
-  private final TimerQueue timers = new TimerQueue();
+  private final TaskMemory memory = TaskMemory.createForShard();
+  private final TimerQueue timers = new TimerQueue(memory);
   private final EventBuffer events = new EventBuffer();
   private final OwnershipTable ownership;
   private final TaskTable tasks;
@@ -55,9 +54,9 @@ public final class ShardState {
     this.store = store;
 
     transaction = new StateTransaction(store);
-    ownership = new OwnershipTable(transaction);
-    tasks = new TaskTable(transaction, ownership, timers, events);
-    steps = new StepTable(transaction, timers, tasks);
+    ownership = new OwnershipTable(transaction, memory);
+    tasks = new TaskTable(transaction, ownership, timers, events, memory);
+    steps = new StepTable(transaction, timers, tasks, memory);
     conflicts = new ConflictTable(store, transaction);
     attachments = new AttachmentTable(transaction, tasks);
     store.scan(
@@ -186,9 +185,7 @@ public final class ShardState {
       return 0;
     }
     List<Task> survivors =
-        tasks.getLiveTasks().values().stream()
-            .filter(task -> task.getInstance() <= lastInstance)
-            .toList();
+        tasks.streamLiveTasks().filter(task -> task.getInstance() <= lastInstance).toList();
     if (survivors.isEmpty()) {
       lastFinishedSurvivorInstance = lastInstance;
     }
@@ -201,27 +198,38 @@ public final class ShardState {
 
   /** Appends {@code event} to the task's history, and returns its sequence number. */
   public int appendEvent(Task task, HistoryEvent.Builder event) {
-    TaskProgress.Builder progress = tasks.editProgress(task);
-    int sequence = progress.getEventCount();
-    long calendarMillis = getCalendarMillis(task);
-    progress.setCalendarOffsetMillis(calendarMillis - getTimeMillis());
-    HistoryEvent value =
-        event
-            .setSequence(sequence)
-            .setTimeMillis(calendarMillis)
-            .setOwnerEpoch(task.group.getEpoch())
-            .build();
-    // Reads restore a body that is stored as a range, so it counts toward the history's limit.
-    int eventBytes =
-        value.getSerializedSize()
-            + InputBodies.getRemovedBytes(event.getStepScheduled().getDefinition().getRequest());
-    progress.setEventCount(sequence + 1).setHistoryBytes(progress.getHistoryBytes() + eventBytes);
-    events.addEvent(task, value);
+    startEvent(task).writeFields(event.build());
+    return finishEvent(task, /* removedBytes= */ 0);
+  }
+
+  /**
+   * As {@link #appendEvent}, for a caller that serializes the event's kind itself. It must then
+   * call {@link #finishEvent}.
+   */
+  public WireWriter startEvent(Task task) {
+    return events
+        .startEvent()
+        .writeInt(HistoryEvent.SEQUENCE_FIELD_NUMBER, task.getProgress().getEventCount())
+        .writeLong(HistoryEvent.TIME_MILLIS_FIELD_NUMBER, getCalendarMillis(task))
+        .writeLong(HistoryEvent.OWNER_EPOCH_FIELD_NUMBER, task.getGroup().getEpoch());
+  }
+
+  /**
+   * Returns the event's sequence number.
+   *
+   * @param removedBytes the size of a body that is stored as a range. Reads restore it, so it
+   *     counts toward the history's limit.
+   */
+  public int finishEvent(Task task, int removedBytes) {
+    int sequence = task.getProgress().getEventCount();
+    int eventBytes = events.finishEvent(task, sequence) + removedBytes;
+    tasks.editProgress(task).countEvent(getCalendarMillis(task) - getTimeMillis(), eventBytes);
     return sequence;
   }
 
   /** Ends the entry at {@code appliedIndex}, and saves the changes if enough have accumulated. */
   public void finishEntry(long appliedIndex) {
+    timers.advanceWheel(getTimeMillis());
     steps.indexOverdueSteps(getTimeMillis());
     unsavedIndex = appliedIndex;
     if (getTimeMillis() - savedAtMillis >= SAVE_INTERVAL_MILLIS
@@ -249,8 +257,8 @@ public final class ShardState {
   }
 
   private final class Loader {
-    private @Nullable TaskHeader header;
-    private @Nullable Task task;
+
+    private @Nullable Task lastTask;
 
     boolean loadValue(byte[] key, byte[] value) {
       switch (key[0]) {
@@ -258,7 +266,8 @@ public final class ShardState {
             ownership.addGroup(StoredValues.parseValue(GroupRecord.parser(), value));
         case StateKeys.SHARD ->
             loadShardRecord(StoredValues.parseValue(ShardRecord.parser(), value));
-        case StateKeys.TASK -> loadTaskPart(key[StateKeys.TASK_PART_OFFSET], value);
+        case StateKeys.TASK ->
+            loadTaskPart(key[StateKeys.TASK_PART_OFFSET], Slice.wrapArray(value));
         default -> throw new IllegalStateException("Unknown key tag=" + key[0]);
       }
       return true;
@@ -272,24 +281,23 @@ public final class ShardState {
           FormatVersions.OLDEST_LOG_ENTRY,
           FormatVersions.STORED_STATE);
       record.mergeFrom(stored);
+      timers.advanceWheel(getTimeMillis());
     }
 
-    private void loadProgress(TaskProgress progress) {
-      task = tasks.addTask(requireNonNull(header), progress.toBuilder().clearLatestStep().build());
-      task.isStored = true;
-      if (progress.hasLatestStep()) {
-        steps.loadLatestStep(task, progress.getLatestStep());
+    private void loadProgress(Task task, Slice progress) {
+      Slice latestStep = new ProgressEditor(task).loadFields(progress);
+      task.setFlag(TaskRecord.Flag.STORED, true);
+      tasks.addTask(task, task.getHeader());
+      if (latestStep != null) {
+        steps.loadLatestStep(task, latestStep);
       }
     }
 
-    private void loadTaskPart(byte part, byte[] value) {
+    private void loadTaskPart(byte part, Slice value) {
       switch (part) {
-        case StateKeys.HEADER_PART -> header = StoredValues.parseValue(TaskHeader.parser(), value);
-        case StateKeys.PROGRESS_PART ->
-            loadProgress(StoredValues.parseValue(TaskProgress.parser(), value));
-        case StateKeys.OPEN_STEP_PART ->
-            steps.loadEarlierStep(
-                requireNonNull(task), StoredValues.parseValue(OpenStepRecord.parser(), value));
+        case StateKeys.HEADER_PART -> lastTask = Task.allocateTask(memory, value);
+        case StateKeys.PROGRESS_PART -> loadProgress(requireNonNull(lastTask), value);
+        case StateKeys.OPEN_STEP_PART -> steps.loadEarlierStep(requireNonNull(lastTask), value);
         default -> throw new IllegalStateException("Unknown task key part=" + part);
       }
     }

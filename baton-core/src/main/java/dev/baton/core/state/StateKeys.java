@@ -135,6 +135,13 @@ public final class StateKeys {
     return ByteBuffer.allocate(1 + Integer.BYTES).put(ARCHIVE).putInt(slot).array();
   }
 
+  /** Returns a slot before which every archive key is lower than {@code fromKey}. */
+  public static int findFirstSlot(byte[] fromKey) {
+    return fromKey[0] == ARCHIVE
+        ? ByteBuffer.wrap(Arrays.copyOf(fromKey, 1 + Integer.BYTES)).getInt(1)
+        : 0;
+  }
+
   public static byte[] encodeArchivePrefix() {
     return new byte[] {ARCHIVE};
   }

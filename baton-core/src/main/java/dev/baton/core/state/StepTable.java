@@ -6,8 +6,13 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import dev.baton.core.port.Keyspace;
+import dev.baton.core.state.OpenStep.Flag;
 import dev.baton.protocol.OpenStepRecord;
+import dev.baton.protocol.wire.Slice;
+import dev.baton.protocol.wire.WireReader;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,28 +25,35 @@ import java.util.function.Predicate;
 
 /** The open steps of a shard, with the indexes of calls and unresolved effects. */
 public final class StepTable {
-  private final IntrusiveSet<OpenStep> calls = new IntrusiveSet<>();
+  /** By record number. It also has some tasks whose remaining open steps are no calls. */
+  private final BitSet tasksWithCalls = new BitSet();
+
   private final NavigableMap<byte[], OpenStep> unresolvedEffects =
       new TreeMap<>(Arrays::compareUnsigned);
   private final Multiset<String> unresolvedProviders = HashMultiset.create();
   private final NavigableSet<OpenStep> stepsByOverdueTime =
       new TreeSet<>(
-          Comparator.comparingLong(OpenStep::getOverdueMillis)
+          Comparator.<OpenStep>comparingLong(step -> step.getFields().getOverdueMillis())
               .thenComparingLong(step -> step.getTask().getInstance())
               .thenComparingInt(OpenStep::getIndex));
   private final StateTransaction transaction;
   private final TimerQueue timers;
   private final TaskTable tasks;
+  private final TaskMemory memory;
 
-  StepTable(StateTransaction transaction, TimerQueue timers, TaskTable tasks) {
+  StepTable(StateTransaction transaction, TimerQueue timers, TaskTable tasks, TaskMemory memory) {
     this.tasks = tasks;
+    this.memory = memory;
     this.transaction = transaction;
     this.timers = timers;
   }
 
-  /** Returns the open effects and queries, in an order that differs between replicas. */
+  /** Returns a copy of the open effects and queries, in an order that differs between replicas. */
   public Collection<OpenStep> getCalls() {
-    return calls.getElements();
+    List<OpenStep> calls = new ArrayList<>();
+    tasksWithCalls.stream().forEach(number -> calls.addAll(memory.getTask(number).getOpenSteps()));
+    calls.removeIf(step -> !step.isCall());
+    return calls;
   }
 
   /** Returns the matching calls. Those of one task are in the same order on every replica. */
@@ -62,77 +74,82 @@ public final class StepTable {
   }
 
   public OpenStep createStep(Task task, OpenStepRecord record) {
-    OpenStep previous = task.latestStep;
-    OpenStep step = indexStep(task, record);
-    task.latestStep = step;
-    if (previous != null) {
-      task.addEarlierStep(previous);
-    }
-    markUnsaved(step);
-    return step;
+    return createStep(task, record.getStepIndex(), Slice.encodeMessage(record));
+  }
+
+  /** {@code record} is a serialized {@link OpenStepRecord}. */
+  public OpenStep createStep(Task task, int stepIndex, Slice record) {
+    tasks.editProgress(task);
+    StepList.addLatestStep(task, OpenStep.allocateStep(memory, stepIndex, record));
+    return indexStep(new OpenStep(task, stepIndex));
   }
 
   public void updateStep(OpenStep step, OpenStepRecord record) {
+    tasks.editProgress(step.getTask());
     setIndexed(step, false);
-    step.record = record;
-    setIndexed(step, true);
-    setTimer(step, step.getTimerMillis());
-    markUnsaved(step);
+    step.putBytes(Slice.encodeMessage(record));
+    step.setFlag(Flag.SAVED, false);
+    indexStep(step);
   }
 
   public void removeStep(OpenStep step) {
+    Task task = step.getTask();
+    tasks.editProgress(task);
     setIndexed(step, false);
     setTimer(step, Long.MAX_VALUE);
-    calls.remove(step);
-    Task task = step.getTask();
-    if (step.equals(task.latestStep)) {
-      task.latestStep = null;
-      tasks.editProgress(task);
-    } else {
-      task.removeEarlierStep(step);
-    }
-    if (step.isStored) {
+    if (step.hasFlag(Flag.STORED)) {
       transaction.deleteValue(Keyspace.LIVE, step.encodeKey());
     }
+    int address = step.findAddress();
+    StepList.replaceAddress(task, step.getIndex(), address, RecordPool.NONE);
+    memory.blobs.releaseBlob(address);
+    if (task.getOpenStepCount() == 0) {
+      tasksWithCalls.clear(task.number);
+    }
   }
 
-  void loadLatestStep(Task task, OpenStepRecord record) {
-    task.latestStep = indexStep(task, record);
+  /** Must precede the task's earlier steps. */
+  void loadLatestStep(Task task, Slice record) {
+    int stepIndex = readStepIndex(record);
+    StepList.addLatestStep(task, OpenStep.allocateStep(memory, stepIndex, record));
+    indexStep(new OpenStep(task, stepIndex));
   }
 
-  void loadEarlierStep(Task task, OpenStepRecord record) {
-    OpenStep step = indexStep(task, record);
-    step.isStored = true;
-    step.isSaved = true;
-    task.addEarlierStep(step);
+  /** Must be called in step order. */
+  void loadEarlierStep(Task task, Slice record) {
+    int stepIndex = readStepIndex(record);
+    StepList.addEarlierStep(task, OpenStep.allocateStep(memory, stepIndex, record));
+    indexStep(new OpenStep(task, stepIndex)).markSaved();
   }
 
-  private OpenStep indexStep(Task task, OpenStepRecord record) {
-    OpenStep step = new OpenStep(task, record);
+  private static int readStepIndex(Slice record) {
+    return WireReader.findField(record, OpenStepRecord.STEP_INDEX_FIELD_NUMBER).getInt();
+  }
 
-    if (step.isCall()) {
-      calls.add(step);
+  private OpenStep indexStep(OpenStep step) {
+    OpenStepFields fields = step.getFields();
+    if (fields.isCall()) {
+      tasksWithCalls.set(step.getTask().number);
     }
     setIndexed(step, true);
-    setTimer(step, step.getTimerMillis());
+    setTimer(step, fields.getTimerMillis());
     return step;
   }
 
-  /** An unchanged timer keeps its identity, by which the leader knows that it has proposed it. */
   private void setTimer(OpenStep step, long dueAtMillis) {
-    if (step.timer != null && step.timer.getDueAtMillis() != dueAtMillis) {
-      timers.removeTimer(step.timer);
-      step.timer = null;
-    }
-    if (step.timer == null && dueAtMillis != Long.MAX_VALUE) {
-      step.timer = timers.addTimer(dueAtMillis, step.getTask(), step.getIndex());
-    }
+    int address = step.findAddress();
+    int number = memory.blobs.getInt(address, OpenStep.TIMER_NUMBER);
+    memory.blobs.putInt(
+        address,
+        OpenStep.TIMER_NUMBER,
+        timers.replaceTimer(number, dueAtMillis, step.getTask(), step.getIndex()));
   }
 
   private void setIndexed(OpenStep step, boolean isIndexed) {
-    if (step.isListed || step.record.getState() == STEP_STATE_UNRESOLVED) {
+    OpenStepFields fields = step.getFields();
+    if (fields.state == STEP_STATE_UNRESOLVED || step.isListed()) {
       setListed(step, isIndexed);
-    } else if (step.getOverdueMillis() != Long.MAX_VALUE) {
+    } else if (fields.getOverdueMillis() != Long.MAX_VALUE) {
       if (isIndexed) {
         stepsByOverdueTime.add(step);
       } else {
@@ -144,24 +161,19 @@ public final class StepTable {
   /** Lists the steps that are overdue at {@code nowMillis}. It changes nothing that is stored. */
   void indexOverdueSteps(long nowMillis) {
     while (!stepsByOverdueTime.isEmpty()
-        && stepsByOverdueTime.first().getOverdueMillis() <= nowMillis) {
+        && stepsByOverdueTime.first().getFields().getOverdueMillis() <= nowMillis) {
       setListed(stepsByOverdueTime.removeFirst(), true);
     }
   }
 
   private void setListed(OpenStep step, boolean isListed) {
-    step.isListed = isListed;
+    step.setFlag(Flag.LISTED, isListed);
     if (isListed) {
       unresolvedEffects.put(step.encodeListingKey(), step);
-      unresolvedProviders.add(step.record.getProvider());
+      unresolvedProviders.add(step.getRecord().getProvider());
     } else {
       unresolvedEffects.remove(step.encodeListingKey());
-      unresolvedProviders.remove(step.record.getProvider());
+      unresolvedProviders.remove(step.getRecord().getProvider());
     }
-  }
-
-  private void markUnsaved(OpenStep step) {
-    step.isSaved = false;
-    tasks.editProgress(step.getTask());
   }
 }

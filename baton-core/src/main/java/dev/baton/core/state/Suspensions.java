@@ -5,6 +5,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.TaskProgress;
+import dev.baton.protocol.TaskProgressOrBuilder;
 
 /** Remembers which workers have suspended a task, and so which ones may still resume it. */
 public final class Suspensions {
@@ -25,20 +26,24 @@ public final class Suspensions {
     if (progress.getSuspendedAtStepCount() != progress.getStepCount()) {
       progress.setSuspendedAtStepCount(progress.getStepCount()).clearSuspendingWorkerHashes();
     }
-    if (isUntriedByOwner(task)) {
+    if (isUntriedByOwner(task, progress)) {
       progress.addSuspendingWorkerHashes(hashOwner(task));
     }
   }
 
   /** Returns whether the task is suspended, and running its code again can repeat no effect. */
   public static boolean isResumable(Task task) {
-    return task.progress.getState() == TASK_STATE_SUSPENDED && task.progress.getResumable();
+    return task.getProgress().getState() == TASK_STATE_SUSPENDED
+        && task.getProgress().buildMessage().getResumable();
   }
 
   public static boolean isUntriedByOwner(Task task) {
-    return isResumable(task)
-        && task.progress.getSuspendingWorkerHashesCount() < MAX_WORKER_COUNT
-        && !task.progress.getSuspendingWorkerHashesList().contains(hashOwner(task));
+    return isResumable(task) && isUntriedByOwner(task, task.getProgress().buildMessage());
+  }
+
+  private static boolean isUntriedByOwner(Task task, TaskProgressOrBuilder progress) {
+    return progress.getSuspendingWorkerHashesCount() < MAX_WORKER_COUNT
+        && !progress.getSuspendingWorkerHashesList().contains(hashOwner(task));
   }
 
   public static RetryTask.Builder buildRetry(String reason) {
@@ -47,6 +52,6 @@ public final class Suspensions {
   }
 
   private static int hashOwner(Task task) {
-    return task.group.record.getOwner().getWorkerName().hashCode();
+    return task.getGroup().record.getOwner().getWorkerName().hashCode();
   }
 }

@@ -12,65 +12,57 @@ import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.QueuedSignal;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
-import dev.baton.protocol.TaskProgressOrBuilder;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskSummary;
+import dev.baton.protocol.wire.Slice;
+import dev.baton.protocol.wire.WireReader;
+import dev.baton.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The metadata of one task. Its payloads are in the history. It changes through {@link TaskTable}.
+ * A view of one task's metadata. Its payloads are in the history. It changes through {@link
+ * TaskTable}.
+ *
+ * <p>Each lookup creates another view, and the views of one task are equal. A view may outlast its
+ * task, which then appears expired. It is confined to the shard's thread, unless it comes from
+ * {@link #parseArchivedTask}.
  */
-public final class Task extends IntrusiveSet.Element {
+public final class Task extends TaskRecord {
   /** A collision answers a conflicting start as a repeated one. Neither runs a task. */
   private static final int REMEMBERED_DIGEST_BYTES = 6;
 
-  // Copied from the header, which most commands then need not load from memory.
-  private final String id;
-  private final long instance;
-  private final long startedAtMillis;
+  private @Nullable String id;
 
-  TaskHeader header;
-  final TaskProgress.Builder progress;
-  OwnershipGroup group;
-  TimerQueue.@Nullable Timer timeoutTimer;
+  Task(TaskMemory memory, int number) {
+    super(memory, number);
+  }
 
-  /** The step that was opened last, while it is open. It is stored with the progress. */
-  @Nullable OpenStep latestStep;
-
-  /** The other open steps, of which most tasks have none. */
-  Map<Integer, OpenStep> earlierSteps = Map.of();
-
-  /** Identifies the task's latest events in the {@link EventBuffer}. */
-  long eventRunNumber = -1;
-
-  /** This task's part of {@link TaskTable#getLiveHistoryBytes}. */
-  int countedHistoryBytes;
-
-  private long updateStamp;
-
-  boolean isArchived;
-
-  boolean isChangedByCommand;
-  boolean isUnsaved;
-  boolean isHeaderUnsaved;
-
-  /** Whether {@code Keyspace.LIVE} has records of this task. */
-  boolean isStored;
-
-  Task(TaskHeader header, TaskProgress progress, OwnershipGroup group) {
-    id = header.getTaskId();
-    instance = header.getInstance();
-    startedAtMillis = header.getStartedAtMillis();
-    this.header = header;
-    this.progress = progress.toBuilder();
-    this.group = group;
+  /** Returns a task without progress and without a group. */
+  static Task allocateTask(TaskMemory memory, Slice header) {
+    int number = memory.tasks.allocateRecord();
+    boolean hasTraceParent = false;
+    for (var field = new WireReader(header); field.readField(); ) {
+      switch (field.getFieldNumber()) {
+        case TaskHeader.INSTANCE_FIELD_NUMBER ->
+            memory.tasks.putLong(number, INSTANCE, field.getLong());
+        case TaskHeader.STARTED_AT_MILLIS_FIELD_NUMBER ->
+            memory.tasks.putLong(number, STARTED_AT_MILLIS, field.getLong());
+        case TaskHeader.TIMEOUT_AT_MILLIS_FIELD_NUMBER ->
+            memory.tasks.putLong(number, TIMEOUT_AT_MILLIS, field.getLong());
+        case TaskHeader.TRACE_PARENT_FIELD_NUMBER -> hasTraceParent = true;
+        default -> {}
+      }
+    }
+    Task task = memory.getTask(number);
+    task.putBlob(HEADER_ADDRESS, header);
+    task.setFlag(Flag.HAS_TRACE_PARENT, hasTraceParent);
+    return task;
   }
 
   public static boolean isFinalState(TaskState state) {
@@ -81,23 +73,58 @@ public final class Task extends IntrusiveSet.Element {
 
   /** Decodes an archived task. Its group is a detached copy that keeps the last epoch and owner. */
   public static Task parseArchivedTask(byte[] value) {
-    ArchivedTask archived = StoredValues.parseValue(ArchivedTask.parser(), value);
-    return createArchivedTask(
-        archived.getHeader(), archived.getProgress(), archived.getLastOwnership());
-  }
-
-  static Task createExpiredTask(ByteString digest) {
-    return createArchivedTask(
-        TaskHeader.newBuilder().setDigest(digest).build(),
-        TaskProgress.getDefaultInstance(),
-        GroupRecord.getDefaultInstance());
-  }
-
-  private static Task createArchivedTask(
-      TaskHeader header, TaskProgress progress, GroupRecord lastOwnership) {
-    Task task = new Task(header, progress, new OwnershipGroup(lastOwnership));
-    task.isArchived = true;
+    Slice header = Slice.EMPTY;
+    Slice progress = Slice.EMPTY;
+    GroupRecord lastOwnership = GroupRecord.getDefaultInstance();
+    for (var field = new WireReader(Slice.wrapArray(value)); field.readField(); ) {
+      switch (field.getFieldNumber()) {
+        case ArchivedTask.HEADER_FIELD_NUMBER -> header = field.getSlice();
+        case ArchivedTask.PROGRESS_FIELD_NUMBER -> progress = field.getSlice();
+        case ArchivedTask.LAST_OWNERSHIP_FIELD_NUMBER ->
+            lastOwnership = field.getSlice().parseMessage(GroupRecord.parser());
+        default -> {}
+      }
+    }
+    Task task = allocateTask(TaskMemory.createForOneTask(), header);
+    task.markArchived(lastOwnership);
+    new ProgressEditor(task).loadFields(progress);
     return task;
+  }
+
+  /** Returns the archive record of a task of which only the digest is left. */
+  static byte[] encodeExpiredTask(ByteString digest) {
+    return ArchivedTask.newBuilder()
+        .setHeader(TaskHeader.newBuilder().setDigest(digest))
+        .build()
+        .toByteArray();
+  }
+
+  byte[] encodeArchivedTask() {
+    WireWriter archived =
+        memory
+            .scratch
+            .clear()
+            .writeMessage(ArchivedTask.HEADER_FIELD_NUMBER, getBlob(HEADER_ADDRESS));
+    int progressOffset = archived.startMessage(ArchivedTask.PROGRESS_FIELD_NUMBER);
+    return getProgress()
+        .writeFields(archived, /* latestStep= */ null)
+        .finishMessage(progressOffset)
+        .writeMessage(
+            ArchivedTask.LAST_OWNERSHIP_FIELD_NUMBER,
+            getGroup().record.toBuilder().clearId().build())
+        .getSlice()
+        .copyBytes();
+  }
+
+  /** A finished task keeps its last epoch and owner, in a group of its own. */
+  void markArchived(GroupRecord lastOwnership) {
+    memory.liveHistoryBytes -= getProgress().getHistoryBytes();
+    setFlag(Flag.ARCHIVED, true);
+    putInt(GROUP_NUMBER, memory.addGroup(lastOwnership).number);
+  }
+
+  boolean isArchived() {
+    return hasFlag(Flag.ARCHIVED);
   }
 
   static ByteString truncateDigest(ByteString digest) {
@@ -106,132 +133,142 @@ public final class Task extends IntrusiveSet.Element {
 
   /** Returns whether a start with {@code digest} repeats this task's. */
   public boolean hasDigest(ByteString digest) {
-    return header.getDigest().equals(digest)
-        || (isExpired() && header.getDigest().equals(truncateDigest(digest)));
+    ByteString savedDigest = getHeader().getDigest();
+    return savedDigest.equals(digest)
+        || (isExpired() && savedDigest.equals(truncateDigest(digest)));
   }
 
+  /** Throws if the task has left the memory, unless this view has returned the ID before. */
   public String getId() {
+    if (id == null) {
+      checkInMemory();
+      id = getIdBytes().decodeText();
+    }
     return id;
   }
 
-  public long getInstance() {
-    return instance;
+  void cacheId(String taskId) {
+    id = taskId;
+  }
+
+  Slice getIdBytes() {
+    return WireReader.findField(getBlob(HEADER_ADDRESS), TaskHeader.TASK_ID_FIELD_NUMBER)
+        .getSlice();
+  }
+
+  TaskKey buildKey() {
+    return new TaskKey(getIdBytes());
   }
 
   public long getStartedAtMillis() {
-    return startedAtMillis;
+    return getLong(STARTED_AT_MILLIS);
   }
 
   /** Returns the {@code update_stamp} of a checkpoint. It is not stored, and so 0 after a load. */
   public long getUpdateStamp() {
-    return updateStamp;
+    return getLong(UPDATE_STAMP);
   }
 
   public void setUpdateStamp(long updateStamp) {
-    this.updateStamp = updateStamp;
+    putLong(UPDATE_STAMP, updateStamp);
   }
 
+  /** Returns a copy. It costs a parse. */
   public TaskHeader getHeader() {
-    return header;
+    return getBlob(HEADER_ADDRESS).parseMessage(TaskHeader.parser());
   }
 
-  public TaskProgressOrBuilder getProgress() {
-    return progress;
+  public String getTraceParent() {
+    return hasFlag(Flag.HAS_TRACE_PARENT) ? getHeader().getTraceParent() : "";
+  }
+
+  public Progress getProgress() {
+    return new Progress(this);
+  }
+
+  /** Returns a copy, oldest first. */
+  public List<QueuedSignal> listQueuedSignals() {
+    return hasFlag(Flag.HAS_QUEUED_SIGNALS)
+        ? getProgress().buildMessage().getQueuedSignalsList()
+        : List.of();
   }
 
   public OwnershipGroup getGroup() {
-    return group;
+    return memory.getGroup(getInt(GROUP_NUMBER));
   }
 
   public @Nullable OpenStep findOpenStep(int stepIndex) {
-    return latestStep != null && latestStep.getIndex() == stepIndex
-        ? latestStep
-        : earlierSteps.get(stepIndex);
+    return StepList.findAddress(this, stepIndex) == RecordPool.NONE
+        ? null
+        : new OpenStep(this, stepIndex);
   }
 
   /** Returns a copy, in step order. */
   public List<OpenStep> getOpenSteps() {
-    List<OpenStep> steps = new ArrayList<>(earlierSteps.values());
-    if (latestStep != null) {
-      steps.add(latestStep);
+    int count = getOpenStepCount();
+    List<OpenStep> steps = new ArrayList<>(count);
+    for (int position = 0; position < count; position++) {
+      steps.add(new OpenStep(this, StepList.getStepIndex(this, position)));
     }
     return steps;
   }
 
+  public int getOpenStepCount() {
+    return StepList.countSteps(this);
+  }
+
   public int getCompletedStepCount() {
-    return progress.getStepCount() - getOpenStepCount();
-  }
-
-  void addEarlierStep(OpenStep step) {
-    if (earlierSteps.isEmpty()) {
-      earlierSteps = new TreeMap<>();
-    }
-    earlierSteps.put(step.getIndex(), step);
-  }
-
-  void removeEarlierStep(OpenStep step) {
-    earlierSteps.remove(step.getIndex());
-    if (earlierSteps.isEmpty()) {
-      earlierSteps = Map.of();
-    }
-  }
-
-  byte[] encodeProgress() {
-    // A copy, because a reference written to an old object costs the garbage collector more.
-    return (latestStep == null ? progress : progress.clone().setLatestStep(latestStep.record))
-        .build()
-        .toByteArray();
-  }
-
-  int getOpenStepCount() {
-    return earlierSteps.size() + (latestStep == null ? 0 : 1);
+    return getProgress().getStepCount() - getOpenStepCount();
   }
 
   public boolean isFinished() {
-    return isFinalState(progress.getState());
+    return isFinalState(getProgress().getState());
   }
 
   /**
    * Returns whether the task has ended by compensating, and would do so again for a late success.
    */
   public boolean awaitsLateSuccess() {
-    return progress.getDeclaredNotAppliedAtMillis() != 0
-        && isFinished()
-        && progress.getState() != TASK_STATE_COMPLETED
-        && !progress.getTerminated();
+    return isFinished()
+        && getProgress().getState() != TASK_STATE_COMPLETED
+        && !getProgress().getTerminated()
+        && getProgress().buildMessage().getDeclaredNotAppliedAtMillis() != 0;
   }
 
   /** Returns whether only the task's ID and digest are still retained. */
   public boolean isExpired() {
-    return progress.getState() == TASK_STATE_UNSPECIFIED;
+    return getProgress().getState() == TASK_STATE_UNSPECIFIED;
   }
 
   /** Returns whether the task's state allows its code to run. */
   public boolean isActive() {
-    return progress.getState() == TASK_STATE_RUNNING
-        || progress.getState() == TASK_STATE_COMPENSATING;
+    TaskState state = getProgress().getState();
+    return state == TASK_STATE_RUNNING || state == TASK_STATE_COMPENSATING;
   }
 
   /** Returns whether only compensations, local and uninterruptible steps may still be scheduled. */
   public boolean isStopping() {
-    return progress.getCancelRequested() || progress.getCompensating();
+    return getProgress().getCancelRequested() || getProgress().getCompensating();
   }
 
   /** Returns whether no client has cancelled the task. It may have timed out. */
   public boolean isNeverCancelled() {
-    return !progress.getCancelRequested()
-        || (progress.getTimedOut() && !progress.getCancelledAfterTimeout());
+    if (!getProgress().getCancelRequested()) {
+      return true;
+    }
+    TaskProgress message = getProgress().buildMessage();
+    return message.getTimedOut() && !message.getCancelledAfterTimeout();
   }
 
   /** Returns the log time at which the task times out, or {@link Long#MAX_VALUE} for never. */
   public long getPendingTimeoutMillis() {
-    return header.getTimeoutAtMillis() == 0 || isStopping() || isFinished()
+    return getLong(TIMEOUT_AT_MILLIS) == 0 || isStopping() || isFinished()
         ? Long.MAX_VALUE
-        : header.getTimeoutAtMillis();
+        : getLong(TIMEOUT_AT_MILLIS);
   }
 
   public boolean hasHistoryCapacity(long additionalBytes) {
-    return progress.getHistoryBytes() + additionalBytes <= Limits.MAX_HISTORY_BYTES;
+    return getProgress().getHistoryBytes() + additionalBytes <= Limits.MAX_HISTORY_BYTES;
   }
 
   public StepId buildStepId(int stepIndex) {
@@ -242,30 +279,34 @@ public final class Task extends IntrusiveSet.Element {
         .build();
   }
 
-  /** Returns whether {@code execution} may still update the task. */
-  public boolean isCurrentExecution(ExecutionId execution) {
-    return isActive() && isCurrentExecution(execution, group.getEpoch());
-  }
-
   /** Returns whether {@code execution} is current once the task's group has {@code epoch}. */
   public boolean isCurrentExecution(ExecutionId execution, long epoch) {
-    return isActive()
-        && execution.getInstance() == getInstance()
-        && execution.getEpoch() == epoch
-        && execution.getGeneration() == progress.getGeneration();
+    return execution.getEpoch() == epoch
+        && hasGeneration(execution.getInstance(), execution.getGeneration());
+  }
+
+  /**
+   * Returns whether an execution with these values may update the task, if it has the group's
+   * epoch.
+   */
+  public boolean hasGeneration(long instance, int generation) {
+    return isActive() && instance == getInstance() && generation == getProgress().getGeneration();
   }
 
   public TaskSummary buildSummary(boolean isHeld) {
+    TaskHeader header = getHeader();
+    OwnershipGroup group = getGroup();
     TaskSummary.Builder summary =
         TaskSummary.newBuilder()
             .setTaskId(getId())
             .setInstance(getInstance())
             .setType(header.getType())
-            .setTypeVersion(progress.getTypeVersion())
-            .setState(progress.getState())
+            .setTypeVersion(getProgress().getTypeVersion())
+            .setState(getProgress().getState())
             .putAllLabels(header.getLabelsMap())
             .setStartedAtMillis(header.getStartedAtMillis())
-            .setFinishedAtMillis(progress.getFinishedAtMillis())
+            .setFinishedAtMillis(
+                isFinished() ? getProgress().buildMessage().getFinishedAtMillis() : 0)
             .setOwnerEpoch(group.getEpoch())
             .setHeld(isHeld)
             .setCursor(ByteString.copyFrom(StateKeys.encodeArchiveKey(getId())));
@@ -273,5 +314,17 @@ public final class Task extends IntrusiveSet.Element {
       summary.setOwner(group.record.getOwner());
     }
     return summary.build();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Task task
+        && getInstance() == task.getInstance()
+        && memory.equals(task.memory);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(getInstance());
   }
 }

@@ -7,7 +7,6 @@ import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
 import dev.baton.protocol.TaskAction;
 import dev.baton.protocol.TaskFilter;
 import dev.baton.protocol.TaskHeader;
-import dev.baton.protocol.TaskProgressOrBuilder;
 
 /** Evaluates a filter, both for a listing and as the condition of a command. */
 public final class TaskFilters {
@@ -15,7 +14,7 @@ public final class TaskFilters {
 
   public static boolean matchesTask(ShardState state, TaskFilter filter, Task task) {
     TaskHeader header = task.getHeader();
-    TaskProgressOrBuilder progress = task.getProgress();
+    Progress progress = task.getProgress();
     long startedAtMillis = header.getStartedAtMillis();
     return !task.isExpired()
         && (filter.getState() == TASK_STATE_UNSPECIFIED || filter.getState() == progress.getState())
@@ -27,7 +26,7 @@ public final class TaskFilters {
         && isChangedByAction(filter.getAction(), task)
         && (!(filter.getHeld() || filter.getAction() == TASK_ACTION_RELEASE)
             || DataLosses.isHeld(state, task))
-        && task.getHeader().getLabelsMap().entrySet().containsAll(filter.getLabelsMap().entrySet());
+        && header.getLabelsMap().entrySet().containsAll(filter.getLabelsMap().entrySet());
   }
 
   public static boolean canMatchFinishedTask(TaskFilter filter) {

@@ -1,17 +1,21 @@
 package dev.baton.core.state;
 
-import static java.util.Objects.requireNonNull;
+import static dev.baton.core.state.RecordPool.NONE;
 
+import com.google.common.collect.AbstractIterator;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The live tasks by ID: a hash table with linear probing. Unlike a {@code HashMap} it has no node
- * between the table and a task, and it can overlap the cache misses of many lookups.
+ * The live tasks by ID: a hash table with linear probing, whose entries are a hash and a record
+ * number. It can overlap the cache misses of many lookups.
  */
 final class TaskIndex {
   private static final int INITIAL_CAPACITY = 16;
@@ -19,130 +23,227 @@ final class TaskIndex {
   /** Bounds the probes for IDs that a client has chosen to collide. */
   private static final int MAX_PROBE_COUNT = 16;
 
-  private final Map<String, Task> overflowTasks = new HashMap<>();
+  private static final int FIRST_BATCH_SIZE = 256;
 
-  /** Never 0 for an occupied slot. */
-  private int[] hashes = new int[INITIAL_CAPACITY];
+  /** By {@link StateKeys#encodeArchiveKey}. */
+  private final NavigableMap<byte[], Long> overflowEntries = new TreeMap<>(Arrays::compareUnsigned);
 
-  private @Nullable Task[] tasks = new Task[INITIAL_CAPACITY];
+  private final TaskMemory memory;
+
+  /** 0 for an empty position. */
+  private long[] entries = new long[INITIAL_CAPACITY];
+
   private int taskCount;
+
+  @SuppressWarnings("unused") // The compiler keeps the loads of a prefetch for this result.
+  private int prefetchResult;
+
+  TaskIndex(TaskMemory memory) {
+    this.memory = memory;
+  }
 
   int getTaskCount() {
     return taskCount;
   }
 
-  @Nullable Task findTask(String taskId) {
-    int slot = findSlot(taskId);
-    return slot >= 0 ? tasks[slot] : overflowTasks.get(taskId);
+  @Nullable Task findTask(TaskKey key) {
+    for (int probe = 0; probe < MAX_PROBE_COUNT; probe++) {
+      long entry = entries[getPosition(key.hash(), probe)];
+      if (getHash(entry) == key.hash() && entry != 0) {
+        Task task = getTask(entry);
+        if (task.getIdBytes().hasSameBytes(key.id())) {
+          return task;
+        }
+      }
+    }
+    Long entry = overflowEntries.isEmpty() ? null : overflowEntries.get(encodeOverflowKey(key));
+    return entry == null ? null : getTask(entry);
   }
 
-  @Nullable Task findTaskInSlot(int slot) {
-    return tasks[getSlot(slot, 0)];
+  @Nullable Task findTaskAtPosition(int position) {
+    long entry = entries[getPosition(position, 0)];
+    return entry == 0 ? null : getTask(entry);
   }
 
   /** The ID must be absent. */
   void addTask(Task task) {
-    if (++taskCount > tasks.length / 2) {
-      growTable();
+    if (++taskCount > entries.length / 2) {
+      long[] oldEntries = entries;
+      entries = new long[2 * oldEntries.length];
+      Arrays.stream(oldEntries).filter(entry -> entry != 0).forEach(this::insertEntry);
     }
-    insertTask(computeHash(task.getId()), task);
+    insertEntry(buildEntry(task));
   }
 
   /** The task must be present. */
   void removeTask(Task task) {
     taskCount--;
-    int slot = findSlot(task.getId());
-    if (slot >= 0) {
-      hashes[slot] = 0;
-      tasks[slot] = null;
+    long entry = buildEntry(task);
+    int position = findPosition(getHash(entry), entry);
+    if (position >= 0) {
+      entries[position] = 0;
     } else {
-      overflowTasks.remove(task.getId());
+      overflowEntries.remove(encodeOverflowKey(task.buildKey()));
     }
+  }
+
+  /** Returns the tasks in no particular order. */
+  Stream<Task> streamTasks() {
+    return Stream.concat(
+        Arrays.stream(entries).filter(entry -> entry != 0).mapToObj(this::getTask),
+        overflowEntries.values().stream().map(this::getTask));
+  }
+
+  /** Returns the tasks whose IDs have {@code hash}, in the order of their IDs' bytes. */
+  List<Task> listTasks(int hash) {
+    List<Task> tasks = new ArrayList<>(1);
+    for (int probe = 0; probe < MAX_PROBE_COUNT; probe++) {
+      long entry = entries[getPosition(hash, probe)];
+      if (getHash(entry) == hash && entry != 0) {
+        tasks.add(getTask(entry));
+      }
+    }
+    byte[] prefix = StateKeys.encodeSlotPrefix(hash);
+    overflowEntries
+        .subMap(prefix, StateKeys.computePrefixEnd(prefix))
+        .values()
+        .forEach(entry -> tasks.add(getTask(entry)));
+    tasks.sort(
+        Comparator.comparing(task -> task.getIdBytes().copyBytes(), Arrays::compareUnsigned));
+    return tasks;
+  }
+
+  /**
+   * Returns the distinct unsigned hashes from {@code fromHash} on, in ascending order. It scans the
+   * table for each batch, so that no sorted index costs memory and apply's time.
+   */
+  Iterator<Long> iterateHashes(long fromHash) {
+    return new AbstractIterator<>() {
+      private long[] batch = {};
+      private int batchSize = FIRST_BATCH_SIZE;
+      private int nextIndex;
+      private long nextHash = fromHash;
+
+      @Override
+      protected @Nullable Long computeNext() {
+        while (nextIndex < batch.length && batch[nextIndex] < nextHash) {
+          nextIndex++;
+        }
+        if (nextIndex == batch.length) {
+          batch = selectLowestHashes(nextHash, batchSize);
+          batchSize = Math.min(4 * batchSize, taskCount + 1);
+          nextIndex = 0;
+        }
+        if (batch.length == 0) {
+          return endOfData();
+        }
+        nextHash = batch[nextIndex] + 1;
+        return batch[nextIndex];
+      }
+    };
   }
 
   /**
    * Loads into the processor's cache what commands read of these tasks. The loads of each loop are
-   * independent, so they overlap. Returns a meaningless number, which the caller must store for the
-   * compiler to keep them.
+   * independent, so they overlap.
    */
-  int prefetchTasks(List<String> taskIds) {
-    int[] idHashes = new int[taskIds.size()];
-    Arrays.setAll(idHashes, index -> computeHash(taskIds.get(index)));
+  void prefetchTasks(List<TaskKey> keys) {
     int sum = 0;
-    for (int hash : idHashes) {
-      sum += hashes[getSlot(hash, 0)] + (tasks[getSlot(hash, 0)] == null ? 0 : 1);
+    int[] numbers = new int[keys.size()];
+    for (int index = 0; index < numbers.length; index++) {
+      sum += (int) entries[getPosition(keys.get(index).hash(), 0)];
     }
-    List<Task> matches = new ArrayList<>(idHashes.length);
-    for (int hash : idHashes) {
-      int probe = findProbe(hash, hash, 0);
-      if (probe < MAX_PROBE_COUNT) {
-        matches.add(requireNonNull(tasks[getSlot(hash, probe)]));
+    for (int index = 0; index < numbers.length; index++) {
+      numbers[index] = guessNumber(keys.get(index).hash());
+    }
+    RecordPool tasks = memory.tasks;
+    for (int number : numbers) {
+      if (number != NONE) {
+        sum += tasks.getInt(number, 0) + tasks.getInt(number, TaskRecord.SIZE_BYTES / 2);
+        sum += tasks.getInt(number, TaskRecord.SIZE_BYTES - Integer.BYTES);
       }
     }
-    for (Task task : matches) {
-      sum += (int) task.getInstance() + (task.latestStep == null ? 0 : 1);
+    for (int number : numbers) {
+      if (number != NONE) {
+        sum += memory.blobs.getLength(tasks.getInt(number, TaskRecord.HEADER_ADDRESS));
+        sum += memory.blobs.getLength(tasks.getInt(number, TaskRecord.LATEST_STEP_ADDRESS));
+      }
     }
-    for (Task task : matches) {
-      sum += task.progress.getEventCount() + task.getId().length();
-      sum +=
-          task.latestStep == null
-              ? 0
-              : task.latestStep.record.getKindValue() + task.latestStep.record.getStateValue();
-    }
-    return sum;
+    prefetchResult = sum;
   }
 
-  private int findSlot(String taskId) {
-    int hash = computeHash(taskId);
-    for (int probe = findProbe(hash, hash, 0);
-        probe < MAX_PROBE_COUNT;
-        probe = findProbe(hash, hash, probe + 1)) {
-      if (requireNonNull(tasks[getSlot(hash, probe)]).getId().equals(taskId)) {
-        return getSlot(hash, probe);
+  private int guessNumber(int hash) {
+    for (int probe = 0; probe < MAX_PROBE_COUNT; probe++) {
+      long entry = entries[getPosition(hash, probe)];
+      if (getHash(entry) == hash) {
+        return (int) entry;
+      }
+    }
+    return NONE;
+  }
+
+  /**
+   * Returns, sorted, up to {@code count} of the lowest unsigned hashes from {@code fromHash} on.
+   */
+  private long[] selectLowestHashes(long fromHash, int count) {
+    long[] hashes = new long[2 * count];
+    int size = 0;
+    long endHash = Long.MAX_VALUE;
+    long[] overflow = overflowEntries.values().stream().mapToLong(Long::longValue).toArray();
+    for (long[] source : List.of(entries, overflow)) {
+      for (long entry : source) {
+        long hash = entry >>> Integer.SIZE;
+        if (hash < endHash && hash >= fromHash && entry != 0) {
+          hashes[size++] = hash;
+          if (size == hashes.length) {
+            Arrays.sort(hashes);
+            size = count;
+            endHash = hashes[count - 1];
+          }
+        }
+      }
+    }
+    Arrays.sort(hashes, 0, size);
+    return Arrays.copyOf(hashes, Math.min(size, count));
+  }
+
+  private void insertEntry(long entry) {
+    int position = findPosition(getHash(entry), 0);
+    if (position >= 0) {
+      entries[position] = entry;
+    } else {
+      overflowEntries.put(encodeOverflowKey(getTask(entry).buildKey()), entry);
+    }
+  }
+
+  /** Returns the first position for {@code hash} that holds {@code entry}, or -1. */
+  private int findPosition(int hash, long entry) {
+    for (int probe = 0; probe < MAX_PROBE_COUNT; probe++) {
+      if (entries[getPosition(hash, probe)] == entry) {
+        return getPosition(hash, probe);
       }
     }
     return -1;
   }
 
-  /** Returns the first probe for {@code hash} that finds {@code slotValue}, or the limit. */
-  private int findProbe(int hash, int slotValue, int firstProbe) {
-    int probe = firstProbe;
-    while (probe < MAX_PROBE_COUNT && hashes[getSlot(hash, probe)] != slotValue) {
-      probe++;
-    }
-    return probe;
+  /** The high bits of a hash select the shard, so its low bits are uniform within the shard. */
+  private int getPosition(int hash, int probe) {
+    return (hash + probe) & (entries.length - 1);
   }
 
-  private void insertTask(int hash, Task task) {
-    int probe = findProbe(hash, 0, 0);
-    if (probe < MAX_PROBE_COUNT) {
-      hashes[getSlot(hash, probe)] = hash;
-      tasks[getSlot(hash, probe)] = task;
-    } else {
-      overflowTasks.put(task.getId(), task);
-    }
+  private Task getTask(long entry) {
+    return memory.getTask((int) entry);
   }
 
-  private void growTable() {
-    int[] oldHashes = hashes;
-    @Nullable Task[] oldTasks = tasks;
-    hashes = new int[2 * oldHashes.length];
-    tasks = new Task[hashes.length];
-    for (int slot = 0; slot < oldTasks.length; slot++) {
-      Task task = oldTasks[slot];
-      if (task != null) {
-        insertTask(oldHashes[slot], task);
-      }
-    }
+  private static long buildEntry(Task task) {
+    return (long) task.buildKey().hash() << Integer.SIZE | task.number;
   }
 
-  private int getSlot(int hash, int probe) {
-    return (hash + probe) & (hashes.length - 1);
+  private static int getHash(long entry) {
+    return (int) (entry >>> Integer.SIZE);
   }
 
-  /** Spreads consecutive IDs, whose hash codes are consecutive too. */
-  private static int computeHash(String taskId) {
-    int product = taskId.hashCode() * 0x9e3779b9;
-    return (product ^ (product >>> 16)) | Integer.MIN_VALUE;
+  private static byte[] encodeOverflowKey(TaskKey key) {
+    return StateKeys.encodeArchiveKey(key.id().decodeText());
   }
 }

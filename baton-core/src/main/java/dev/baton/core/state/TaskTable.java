@@ -1,20 +1,21 @@
 package dev.baton.core.state;
 
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
-import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
-import dev.baton.protocol.ArchivedTask;
+import dev.baton.core.state.TaskRecord.Flag;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
 import dev.baton.protocol.TaskState;
+import dev.baton.protocol.wire.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -25,26 +26,18 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks of a shard. A task is live, and on the heap, until it has finished and has no open step
+ * The tasks of a shard. A task is live, and in memory, until it has finished and has no open step
  * or late success to wait for. It is then archived in the store.
  */
 public final class TaskTable {
-  private final TaskIndex liveTasks = new TaskIndex();
-  private final NavigableMap<byte[], Task> liveTasksByArchiveKey =
-      new TreeMap<>(Arrays::compareUnsigned);
-
-  /** The live tasks that {@link #getLiveTasks} has yet to sort. Apply rarely needs their order. */
-  private Set<Task> unsortedTasks = new HashSet<>();
-
   private final List<Task> tasksChangedByCommand = new ArrayList<>();
-  private final List<Task> unsavedTasks = new ArrayList<>();
+  private final IntList unsavedTaskNumbers = new IntList();
   private final Map<String, Task> unsavedArchivedTasks = new HashMap<>();
 
   /** The state of each task that waits for an operator. */
@@ -56,16 +49,17 @@ public final class TaskTable {
   private final OwnershipTable ownership;
   private final TimerQueue timers;
   private final EventBuffer events;
-  private long liveHistoryBytes;
-
-  @SuppressWarnings("unused") // See TaskIndex.prefetchTasks.
-  private int prefetchResult;
+  private final TaskMemory memory;
+  private final TaskIndex liveTasks;
 
   TaskTable(
       StateTransaction transaction,
       OwnershipTable ownership,
       TimerQueue timers,
-      EventBuffer events) {
+      EventBuffer events,
+      TaskMemory memory) {
+    this.memory = memory;
+    liveTasks = new TaskIndex(memory);
     this.transaction = transaction;
     this.ownership = ownership;
     this.timers = timers;
@@ -77,7 +71,7 @@ public final class TaskTable {
   }
 
   public long getLiveHistoryBytes() {
-    return liveHistoryBytes;
+    return memory.liveHistoryBytes;
   }
 
   /** {@code state} must be suspended or compensation failed. */
@@ -95,34 +89,56 @@ public final class TaskTable {
     return Collections.unmodifiableSet(haltedTasks.keySet());
   }
 
-  /** Returns the live tasks by {@link StateKeys#encodeArchiveKey}. */
-  public NavigableMap<byte[], Task> getLiveTasks() {
-    if (!unsortedTasks.isEmpty()) {
-      unsortedTasks.forEach(
-          task -> liveTasksByArchiveKey.put(StateKeys.encodeArchiveKey(task.getId()), task));
-      unsortedTasks = new HashSet<>();
-    }
-    return Collections.unmodifiableNavigableMap(liveTasksByArchiveKey);
+  /** Returns the live tasks, in an order that differs between replicas. */
+  public Stream<Task> streamLiveTasks() {
+    return liveTasks.streamTasks();
+  }
+
+  /** Returns the live tasks in the order of {@link StateKeys#encodeArchiveKey}. */
+  public Iterable<Task> getLiveTasks() {
+    return getLiveTasks(/* fromSlot= */ 0);
+  }
+
+  /** As {@link #getLiveTasks()}, from the tasks of a hash slot on. */
+  public Iterable<Task> getLiveTasks(int fromSlot) {
+    return () ->
+        Iterators.concat(
+            Iterators.transform(
+                liveTasks.iterateHashes(Integer.toUnsignedLong(fromSlot)),
+                slot -> listLiveTasks(slot.intValue()).iterator()));
+  }
+
+  /** Returns the live tasks of one hash slot. */
+  public List<Task> listLiveTasks(int slot) {
+    return liveTasks.listTasks(slot);
   }
 
   /**
    * Returns an arbitrary live task or null, and other ones for the next values of {@code cursor}.
    */
   public @Nullable Task sampleLiveTask(int cursor) {
-    return liveTasks.findTaskInSlot(cursor);
+    return liveTasks.findTaskAtPosition(cursor);
   }
 
   /** Makes the lookups of these tasks that follow cheaper. */
-  public void prefetchTasks(List<String> taskIds) {
-    prefetchResult = liveTasks.prefetchTasks(taskIds);
+  public void prefetchTasks(List<TaskKey> keys) {
+    liveTasks.prefetchTasks(keys);
+  }
+
+  public @Nullable Task findLiveTask(TaskKey key) {
+    return liveTasks.findTask(key);
   }
 
   public @Nullable Task findLiveTask(String taskId) {
-    return liveTasks.findTask(taskId);
+    Task task = liveTasks.findTask(new TaskKey(taskId));
+    if (task != null) {
+      task.cacheId(taskId);
+    }
+    return task;
   }
 
   public @Nullable Task findLiveTask(StepId stepId) {
-    Task task = liveTasks.findTask(stepId.getTaskId());
+    Task task = findLiveTask(stepId.getTaskId());
     return task != null && task.getInstance() == stepId.getInstance() ? task : null;
   }
 
@@ -133,7 +149,7 @@ public final class TaskTable {
 
   /** Returns a live task, or an archived one whose latest changes the store does not hold yet. */
   public @Nullable Task findTaskOnHeap(String taskId) {
-    Task task = liveTasks.findTask(taskId);
+    Task task = findLiveTask(taskId);
     return task != null ? task : unsavedArchivedTasks.get(taskId);
   }
 
@@ -143,7 +159,7 @@ public final class TaskTable {
     transaction.putValue(
         Keyspace.INDEX,
         StateKeys.encodeArchiveKey(task.getId()),
-        encodeExpiredTask(task.header.getDigest()));
+        Task.encodeExpiredTask(task.getHeader().getDigest()));
   }
 
   /**
@@ -155,13 +171,6 @@ public final class TaskTable {
     transaction.deleteValue(Keyspace.INDEX, StateKeys.encodeArchiveKey(taskId));
     transaction.putValue(Keyspace.INDEX, key, Task.truncateDigest(digest).toByteArray());
     return key;
-  }
-
-  private static byte[] encodeExpiredTask(ByteString digest) {
-    return ArchivedTask.newBuilder()
-        .setHeader(TaskHeader.newBuilder().setDigest(digest))
-        .build()
-        .toByteArray();
   }
 
   /** Returns the live, archived or expired task with this ID. */
@@ -181,7 +190,9 @@ public final class TaskTable {
         return Task.parseArchivedTask(value);
       }
       byte[] digest = digestRead.get();
-      return digest == null ? null : Task.createExpiredTask(ByteString.copyFrom(digest));
+      return digest == null
+          ? null
+          : Task.parseArchivedTask(Task.encodeExpiredTask(ByteString.copyFrom(digest)));
     };
   }
 
@@ -191,89 +202,101 @@ public final class TaskTable {
     return task == null || task.isExpired() ? null : task;
   }
 
-  public Task createTask(TaskHeader header, int typeVersion) {
-
-    Task task = addTask(header, TaskProgress.newBuilder().setTypeVersion(typeVersion).build());
-    task.isHeaderUnsaved = true;
-    editProgress(task).setState(TASK_STATE_RUNNING);
+  public Task createTask(TaskHeader header, TaskProgress progress) {
+    Task task = Task.allocateTask(memory, Slice.encodeMessage(header));
+    task.setFlag(Flag.HEADER_UNSAVED, true);
+    editProgress(task).loadFields(Slice.encodeMessage(progress));
+    addTask(task, header);
     return task;
   }
 
   /** Returns the task's progress for modification. */
-  public TaskProgress.Builder editProgress(Task task) {
-    if (!task.isChangedByCommand) {
-      task.isChangedByCommand = true;
+  public ProgressEditor editProgress(Task task) {
+    if (!task.hasFlag(Flag.CHANGED_BY_COMMAND)) {
+      task.setFlag(Flag.CHANGED_BY_COMMAND, true);
       tasksChangedByCommand.add(task);
+      // An archived task is saved with the transaction.
+      if (!task.hasFlag(Flag.UNSAVED) && !task.isArchived()) {
+        task.setFlag(Flag.UNSAVED, true);
+        unsavedTaskNumbers.add(task.number);
+      }
     }
-    if (!task.isUnsaved) {
-      task.isUnsaved = true;
-      unsavedTasks.add(task);
-    }
-    return task.progress;
+    return new ProgressEditor(task);
   }
 
   /** {@code task} must be live, because the search index holds the labels of an archived one. */
   public void putLabels(Task task, Map<String, String> labels) {
-    task.header = task.header.toBuilder().putAllLabels(labels).build();
-    task.isHeaderUnsaved = true;
+    task.putBlob(
+        TaskRecord.HEADER_ADDRESS,
+        Slice.encodeMessage(task.getHeader().toBuilder().putAllLabels(labels).build()));
+    task.setFlag(Flag.HEADER_UNSAVED, true);
     editProgress(task);
   }
 
   public void changeVersion(Task task, int typeVersion) {
     leaveGroup(task);
-    task.group = ownership.getOrCreateGroup(task.header, typeVersion);
-    task.group.taskCount++;
-    editProgress(task).setTypeVersion(typeVersion);
+    editProgress(task).editMessage(progress -> progress.setTypeVersion(typeVersion));
+    joinGroup(task, task.getHeader());
   }
 
   /**
    * Indexes the tasks that a command has changed, and archives those that have nothing left open.
    */
   public void finishCommand(long nowMillis) {
-    for (Task task : tasksChangedByCommand) {
-      task.isChangedByCommand = false;
+    for (int index = 0; index < tasksChangedByCommand.size(); index++) {
+      Task task = tasksChangedByCommand.get(index);
+      task.setFlag(Flag.CHANGED_BY_COMMAND, false);
       updateHaltedIndex(task);
       updateLateSuccessIndex(task);
-      if (!task.isArchived
-          && task.isFinished()
+      if (task.isFinished()
+          && !task.isArchived()
           && task.getOpenStepCount() == 0
-          && !task.awaitsLateSuccess()) {
+          && !task.hasFlag(Flag.AWAITS_LATE_SUCCESS)) {
         archiveTask(task, nowMillis);
       }
-      if (task.isArchived) {
+      if (task.isArchived()) {
         saveArchivedTask(task);
       } else {
         updateRunnableIndex(task);
       }
-      countHistoryBytes(task);
     }
     tasksChangedByCommand.clear();
   }
 
   int getUnsavedTaskCount() {
-    return unsavedTasks.size();
+    return unsavedTaskNumbers.size();
   }
 
   /** Returns the changed records of the live tasks in key order, which the store sorts fastest. */
   List<Mutation> listUnsavedChanges() {
+    Task[] tasks = new Task[unsavedTaskNumbers.size()];
+    Arrays.setAll(tasks, index -> memory.getTask(unsavedTaskNumbers.get(index)));
+    Arrays.sort(tasks, Comparator.comparingLong(Task::getInstance));
     List<Mutation> mutations = new ArrayList<>();
-    unsavedTasks.sort(Comparator.comparingLong(Task::getInstance));
-    unsavedTasks.forEach(task -> LiveRecords.addMutations(task, mutations));
+    for (Task task : tasks) {
+      LiveRecords.addMutations(task, mutations);
+    }
     return mutations;
   }
 
+  /** Frees the memory of the archived tasks. */
   void markChangesSaved() {
-    unsavedTasks.forEach(LiveRecords::markSaved);
-    unsavedTasks.clear();
+    while (!unsavedTaskNumbers.isEmpty()) {
+      LiveRecords.markSaved(memory.getTask(unsavedTaskNumbers.removeLast()));
+    }
     unsavedArchivedTasks.clear();
   }
 
   /** Removes the timer of the task's timeout, if there is one. */
   public void cancelTimeout(Task task) {
-    if (task.timeoutTimer != null) {
-      timers.removeTimer(task.timeoutTimer);
-      task.timeoutTimer = null;
-    }
+    setTimeout(task, Long.MAX_VALUE);
+  }
+
+  private void setTimeout(Task task, long dueAtMillis) {
+    int number = task.getInt(TaskRecord.TIMEOUT_TIMER_NUMBER);
+    task.putInt(
+        TaskRecord.TIMEOUT_TIMER_NUMBER,
+        timers.replaceTimer(number, dueAtMillis, task, TimerQueue.TASK_TIMEOUT_INDEX));
   }
 
   public void queueForExpiry(Task task, long nowMillis) {
@@ -283,32 +306,20 @@ public final class TaskTable {
         task.getId().getBytes(UTF_8));
   }
 
-  Task addTask(TaskHeader header, TaskProgress progress) {
-    Task task =
-        new Task(header, progress, ownership.getOrCreateGroup(header, progress.getTypeVersion()));
+  /** Indexes a new or loaded task, which has its progress. */
+  void addTask(Task task, TaskHeader header) {
+    joinGroup(task, header);
     liveTasks.addTask(task);
-    unsortedTasks.add(task);
-    task.group.taskCount++;
     updateRunnableIndex(task);
     updateHaltedIndex(task);
     updateLateSuccessIndex(task);
-    countHistoryBytes(task);
-    if (task.getPendingTimeoutMillis() != Long.MAX_VALUE) {
-      task.timeoutTimer =
-          timers.addTimer(task.getPendingTimeoutMillis(), task, TimerQueue.TASK_TIMEOUT_INDEX);
-    }
-    return task;
+    setTimeout(task, task.getPendingTimeoutMillis());
   }
 
   private void archiveTask(Task task, long nowMillis) {
-    task.isArchived = true;
     liveTasks.removeTask(task);
-    if (!unsortedTasks.remove(task)) {
-      liveTasksByArchiveKey.remove(StateKeys.encodeArchiveKey(task.getId()));
-    }
     leaveGroup(task);
-    // A finished task keeps its last epoch and owner.
-    task.group = new OwnershipGroup(task.group.record);
+    task.markArchived(task.getGroup().record);
     events.markArchived(task);
     SearchIndex.addTask(transaction, task);
     queueForExpiry(task, nowMillis);
@@ -316,52 +327,47 @@ public final class TaskTable {
 
   private void saveArchivedTask(Task task) {
     unsavedArchivedTasks.put(task.getId(), task);
-    ArchivedTask archived =
-        ArchivedTask.newBuilder()
-            .setHeader(task.header)
-            .setProgress(task.progress)
-            .setLastOwnership(task.group.record.toBuilder().clearId())
-            .build();
     transaction.putValue(
-        Keyspace.INDEX, StateKeys.encodeArchiveKey(task.getId()), archived.toByteArray());
+        Keyspace.INDEX, StateKeys.encodeArchiveKey(task.getId()), task.encodeArchivedTask());
+  }
+
+  private void joinGroup(Task task, TaskHeader header) {
+    OwnershipGroup group = ownership.getOrCreateGroup(header, task.getProgress().getTypeVersion());
+    task.putInt(TaskRecord.GROUP_NUMBER, group.number);
+    group.taskCount++;
   }
 
   private static void leaveGroup(Task task) {
-    task.group.taskCount--;
-    task.group.runnableTasks.remove(task);
-  }
-
-  private void countHistoryBytes(Task task) {
-    int historyBytes = task.isArchived ? 0 : Math.toIntExact(task.progress.getHistoryBytes());
-    liveHistoryBytes += historyBytes - task.countedHistoryBytes;
-    task.countedHistoryBytes = historyBytes;
+    task.getGroup().taskCount--;
+    task.getGroup().setRunnable(task, false);
   }
 
   private void updateLateSuccessIndex(Task task) {
-    if (task.awaitsLateSuccess()) {
-      tasksAwaitingLateSuccess.add(task);
-    } else if (!tasksAwaitingLateSuccess.isEmpty()) {
-      tasksAwaitingLateSuccess.remove(task);
+    boolean awaitsLateSuccess = task.awaitsLateSuccess();
+    if (awaitsLateSuccess != task.hasFlag(Flag.AWAITS_LATE_SUCCESS)) {
+      task.setFlag(Flag.AWAITS_LATE_SUCCESS, awaitsLateSuccess);
+      if (awaitsLateSuccess) {
+        tasksAwaitingLateSuccess.add(task);
+      } else {
+        tasksAwaitingLateSuccess.remove(task);
+      }
     }
   }
 
   private void updateHaltedIndex(Task task) {
-    TaskState previousState = haltedTasks.isEmpty() ? null : haltedTasks.remove(task);
-    if (previousState != null) {
-      haltedStates.remove(previousState);
+    if (task.hasFlag(Flag.HALTED)) {
+      task.setFlag(Flag.HALTED, false);
+      haltedStates.remove(haltedTasks.remove(task));
     }
-    TaskState state = task.progress.getState();
+    TaskState state = task.getProgress().getState();
     if (state == TASK_STATE_SUSPENDED || state == TASK_STATE_COMPENSATION_FAILED) {
+      task.setFlag(Flag.HALTED, true);
       haltedTasks.put(task, state);
       haltedStates.add(state);
     }
   }
 
   private static void updateRunnableIndex(Task task) {
-    if (task.isActive() && !task.progress.getBlocked()) {
-      task.group.runnableTasks.add(task);
-    } else {
-      task.group.runnableTasks.remove(task);
-    }
+    task.getGroup().setRunnable(task, !task.getProgress().getBlocked() && task.isActive());
   }
 }

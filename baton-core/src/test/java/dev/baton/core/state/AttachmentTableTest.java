@@ -7,6 +7,7 @@ import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.AttachmentTable.SignalMatch;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.TaskHeader;
+import dev.baton.protocol.TaskProgress;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +19,9 @@ final class AttachmentTableTest {
   private Task task =
       state
           .getTasks()
-          .createTask(TaskHeader.newBuilder().setTaskId("trip").setInstance(1).build(), 1);
+          .createTask(
+              TaskHeader.newBuilder().setTaskId("trip").setInstance(1).build(),
+              TaskProgress.getDefaultInstance());
 
   /** A task of formats 3 to 6 has no list. */
   @ParameterizedTest
@@ -26,7 +29,10 @@ final class AttachmentTableTest {
   void matchesSignalsAndListsEveryRecord(
       boolean hasList, int signalCount, int outcomeCount, int expectedRecordCount) {
     if (hasList) {
-      state.getTasks().editProgress(task).setAttachmentKeySuffixes(ByteString.EMPTY);
+      state
+          .getTasks()
+          .editProgress(task)
+          .editMessage(progress -> progress.setAttachmentKeySuffixes(ByteString.EMPTY));
     }
     for (int index = 0; index < outcomeCount; index++) {
       state.getAttachments().putValue(task, StateKeys.encodeSavedOutcomeKey(1, index), new byte[1]);

@@ -7,6 +7,7 @@ import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.TaskHeader;
+import dev.baton.protocol.TaskProgress;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,7 +63,8 @@ final class HistoryReaderTest {
     return state
         .getTasks()
         .createTask(
-            TaskHeader.newBuilder().setTaskId("trip-" + instance).setInstance(instance).build(), 1);
+            TaskHeader.newBuilder().setTaskId("trip-" + instance).setInstance(instance).build(),
+            TaskProgress.getDefaultInstance());
   }
 
   private void appendEvents(Task target, int count) {

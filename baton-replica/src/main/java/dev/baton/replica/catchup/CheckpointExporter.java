@@ -103,7 +103,7 @@ public final class CheckpointExporter {
     for (long index = log.getFirstIndex(); index <= log.getLastIndex(); index++) {
       for (Entry entry : log.readEntries(index, index, Long.MAX_VALUE)) {
         if (entry.payload() instanceof EntryPayload payload) {
-          return payload.takeEntry().getTimeMillis();
+          return payload.parseEntry().getTimeMillis();
         }
       }
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.core.apply.EntryView;
 import dev.baton.core.port.Election;
 import dev.baton.raft.Entry;
 import dev.baton.raft.Event;
@@ -130,7 +131,8 @@ final class EntryApplier {
             ? snapshot
             : applied;
     long startIndex = start.position().index();
-    var guardedStore = new GuardedStore(store, start, this::checkRunning);
+    var guardedStore =
+        new GuardedStore(store, start, this::checkRunning, context.blockingExecutor());
     runAndWait(
         () -> {
           listenerStore = guardedStore;
@@ -144,7 +146,7 @@ final class EntryApplier {
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
       }
       // Invariant: the store's files hold the entries of the snapshots that the witness has saved.
-      runAndWait(listener::onSnapshotRequested);
+      saveState().join();
       store.flush();
     }
     loadedStore = guardedStore;
@@ -179,7 +181,8 @@ final class EntryApplier {
 
   /** Completes once the store holds the applied entries. */
   CompletableFuture<Void> saveState() {
-    return submitCall(listener::onSnapshotRequested);
+    return submitCall(listener::onSnapshotRequested)
+        .thenComposeAsync(_ -> getWriteCompletion(), context.shardExecutor());
   }
 
   /** Makes the applied entries durable. */
@@ -217,13 +220,21 @@ final class EntryApplier {
     isStopped = true;
   }
 
-  /** Ends the leadership, and blocks until the listener is idle. */
+  /** Ends the leadership, and blocks until the listener is idle and its writes have ended. */
   void close() {
     stopDelivery();
     context.applyScheduler().removeCandidate(candidate);
     CompletableFuture.runAsync(
             () -> callListener(this::notifyLeadershipStopped), context.shardExecutor())
+        .thenComposeAsync(
+            _ -> getWriteCompletion().exceptionally(_ -> null), context.shardExecutor())
         .join();
+  }
+
+  private CompletableFuture<Void> getWriteCompletion() {
+    return listenerStore == null
+        ? CompletableFuture.completedFuture(null)
+        : listenerStore.getWriteCompletion();
   }
 
   void checkRunning() {
@@ -275,11 +286,12 @@ final class EntryApplier {
     isCatchingUp &= enqueuedIndex < commitIndex;
   }
 
-  // Parses on the shard's executor, so that apply finds the objects in its processor's cache.
+  // Decompresses on the shard's executor, so that apply finds the bytes in its processor's cache.
   private void applyEntry(Entry entry) {
     requireNonNull(listenerStore).recordEntry(entry);
     if (entry.payload() instanceof EntryPayload payload) {
-      listener.onEntryCommitted(entry.index(), entry.term(), payload.takeEntry());
+      payload.consumeEntry(
+          bytes -> listener.onEntryCommitted(entry.index(), entry.term(), new EntryView(bytes)));
     }
     appliedIndex = entry.index();
     releaseEntry(entry);

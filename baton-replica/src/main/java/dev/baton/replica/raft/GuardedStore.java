@@ -2,6 +2,7 @@ package dev.baton.replica.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.port.EventBatch;
 import dev.baton.core.port.EventRun;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
@@ -10,11 +11,14 @@ import dev.baton.raft.Configuration;
 import dev.baton.raft.Entry;
 import dev.baton.raft.LogPosition;
 import dev.baton.raft.Snapshot;
+import dev.baton.storage.format.SnapshotDescriptor;
 import dev.baton.storage.log.LogRecords;
 import dev.baton.storage.store.RocksStateStore;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +26,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The store as one Raft node's listener sees it. The store outlives the node, so a listener must
  * not write its unsaved changes after the stop, when a checkpoint may be replacing the contents.
- * Each write also saves the term and the configuration of its entry.
+ * Each write also saves the term and the configuration of its entry, and runs in the background.
  */
 final class GuardedStore implements StateStore {
   private final RocksStateStore store;
+  private final BackgroundWriter writer;
   private final Runnable writeGuard;
 
   /** Each change of the term or the configuration, by index. Confined to the shard's executor. */
@@ -37,10 +42,18 @@ final class GuardedStore implements StateStore {
    * @param start describes the entry after which the delivery starts
    * @param writeGuard throws once the node has stopped
    */
-  GuardedStore(RocksStateStore store, Snapshot start, Runnable writeGuard) {
+  GuardedStore(RocksStateStore store, Snapshot start, Runnable writeGuard, Executor executor) {
+    writer = new BackgroundWriter(store, executor);
     this.store = store;
     this.writeGuard = writeGuard;
     changesByIndex.put(start.position().index(), start);
+  }
+
+  /**
+   * Completes once {@link #getDelegate} holds every write so far. Confined to the shard's executor.
+   */
+  CompletableFuture<Void> getWriteCompletion() {
+    return writer.getCompletion();
   }
 
   RocksStateStore getDelegate() {
@@ -59,23 +72,23 @@ final class GuardedStore implements StateStore {
 
   @Override
   public byte @Nullable [] get(Keyspace keyspace, byte[] key) {
-    return store.get(keyspace, key);
+    return writer.get(keyspace, key);
   }
 
   @Override
   public void scan(
       Keyspace keyspace, byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
-    store.scan(keyspace, fromKey, toKey, visitor);
+    writer.scan(keyspace, fromKey, toKey, visitor);
   }
 
   @Override
   public void scanEventKeys(byte[] fromKey, byte[] toKey, Predicate<byte[]> visitor) {
-    store.scanEventKeys(fromKey, toKey, visitor);
+    writer.scanEventKeys(fromKey, toKey, visitor);
   }
 
   @Override
   public void scanOutlines(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
-    store.scanOutlines(fromKey, toKey, visitor);
+    writer.scanOutlines(fromKey, toKey, visitor);
   }
 
   @Override
@@ -86,7 +99,14 @@ final class GuardedStore implements StateStore {
   @Override
   public void appendEvents(List<EventRun> runs) {
     writeGuard.run();
+    writer.getCompletion().join();
     store.appendEvents(runs);
+  }
+
+  @Override
+  public EventBatch exchangeEvents(EventBatch batch) {
+    writeGuard.run();
+    return writer.submitEvents(batch);
   }
 
   @Override
@@ -95,8 +115,8 @@ final class GuardedStore implements StateStore {
     Snapshot change = requireNonNull(changesByIndex.floorEntry(appliedIndex)).getValue();
     changesByIndex.headMap(change.position().index()).clear();
     var position = new LogPosition(change.position().term(), appliedIndex);
-    store.write(
-        LogRecords.encodeSnapshot(new Snapshot(position, change.configuration(), appliedIndex)),
-        mutations);
+    SnapshotDescriptor descriptor =
+        LogRecords.encodeSnapshot(new Snapshot(position, change.configuration(), appliedIndex));
+    writer.submitMutations(mutations, () -> store.write(descriptor, mutations));
   }
 }

@@ -5,6 +5,7 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 
 import com.google.common.collect.Lists;
 import dev.baton.core.Shard;
+import dev.baton.core.apply.EntryView;
 import dev.baton.core.port.DelayMeter;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
@@ -13,7 +14,6 @@ import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.WorkerMessage;
@@ -287,9 +287,9 @@ public final class ShardHost {
     }
 
     @Override
-    public void onEntryCommitted(long entryIndex, long term, LogEntry entry) {
+    public void onEntryCommitted(long entryIndex, long term, EntryView entry) {
       if (term == leaderTerm) {
-        commits.recordReply(entry.getSequence(), System.nanoTime());
+        commits.recordReply(entry.getOtherFields().getSequence(), System.nanoTime());
       }
       shard.applyEntry(entryIndex, term, entry);
       eventCount.incrementAndGet();

@@ -9,15 +9,16 @@ import com.github.luben.zstd.ZstdException;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.LogEntry;
-import dev.baton.protocol.Messages;
+import dev.baton.protocol.wire.Slice;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a {@link LogEntry} in the log and between servers. A large entry is a zero byte,
@@ -41,61 +42,73 @@ public final class EntryCompression {
   private static final class Codec {
     final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(LEVEL);
     final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
-    byte[] source = {};
-    byte[] target = {};
+    byte[] entry = {};
+    byte[] frame = {};
 
-    ByteString compressEntry(LogEntry entry) throws IOException {
-      int entryBytes = entry.getSerializedSize();
-      if (source.length < entryBytes) {
-        source = new byte[IntMath.ceilingPowerOfTwo(entryBytes)];
-        target = new byte[HEADER_BYTES + (int) Zstd.compressBound(source.length)];
-      }
-      entry.writeTo(CodedOutputStream.newInstance(source));
-      ByteBuffer.wrap(target).put(MARK).putInt(entryBytes);
+    ByteString compressEntry(byte[] entry) {
+      reserveBytes(entry.length);
+      ByteBuffer.wrap(frame).put(MARK).putInt(entry.length);
       int sizeBytes =
           HEADER_BYTES
               + compressor.compressByteArray(
-                  target, HEADER_BYTES, target.length - HEADER_BYTES, source, 0, entryBytes);
-      return sizeBytes < entryBytes
-          ? ByteString.copyFrom(target, 0, sizeBytes)
-          : ByteString.copyFrom(source, 0, entryBytes);
+                  frame, HEADER_BYTES, frame.length - HEADER_BYTES, entry, 0, entry.length);
+      return sizeBytes < entry.length
+          ? ByteString.copyFrom(frame, 0, sizeBytes)
+          : UnsafeByteOperations.unsafeWrap(entry);
     }
 
-    ByteString decompressEntry(ByteString bytes) throws IOException {
-      byte[] entry = new byte[getUncompressedBytes(bytes)];
-      byte[] frame = bytes.size() <= target.length ? target : new byte[bytes.size()];
+    /** The next call overwrites the result. */
+    Slice decompressEntry(ByteString bytes) {
+      int entryBytes = getUncompressedBytes(bytes);
+      reserveBytes(entryBytes);
       bytes.copyTo(frame, 0);
       try {
-        int sizeBytes =
+        return new Slice(
+            entry,
+            0,
             decompressor.decompressByteArray(
-                entry, 0, entry.length, frame, HEADER_BYTES, bytes.size() - HEADER_BYTES);
-        return UnsafeByteOperations.unsafeWrap(entry, 0, sizeBytes);
+                entry, 0, entryBytes, frame, HEADER_BYTES, bytes.size() - HEADER_BYTES));
       } catch (ZstdException e) {
-        throw new IOException(
-            "A compressed log entry of size_bytes=" + bytes.size() + " is malformed", e);
+        throw new UncheckedIOException(
+            new IOException(
+                "A compressed log entry of size_bytes=" + bytes.size() + " is malformed", e));
       }
     }
-  }
 
-  @FunctionalInterface
-  private interface Conversion {
-    ByteString convertEntry(Codec codec) throws IOException;
+    private void reserveBytes(int entryBytes) {
+      if (entry.length < entryBytes) {
+        entry = new byte[IntMath.ceilingPowerOfTwo(entryBytes)];
+        frame = new byte[HEADER_BYTES + (int) Zstd.compressBound(entry.length)];
+      }
+    }
   }
 
   private EntryCompression() {}
 
   public static ByteString encodeEntry(LogEntry entry) {
-    int sizeBytes = entry.getSerializedSize();
-    return sizeBytes < MIN_ENTRY_BYTES || sizeBytes > MAX_ENTRY_BYTES
-        ? entry.toByteString()
-        : runConversion(codec -> codec.compressEntry(entry));
+    return encodeEntry(entry.toByteArray());
+  }
+
+  /** The result may share the memory of {@code entry}, which is a serialized {@link LogEntry}. */
+  public static ByteString encodeEntry(byte[] entry) {
+    return entry.length < MIN_ENTRY_BYTES || entry.length > MAX_ENTRY_BYTES
+        ? UnsafeByteOperations.unsafeWrap(entry)
+        : useCodec(codec -> codec.compressEntry(entry));
   }
 
   /** Throws {@link UncheckedIOException} if {@code bytes} is malformed. */
   public static LogEntry decodeEntry(ByteString bytes) {
-    return Messages.parseWithoutCopy(
-        LogEntry.parser(),
-        isCompressed(bytes) ? runConversion(codec -> codec.decompressEntry(bytes)) : bytes);
+    return readEntry(bytes, entry -> entry.parseMessage(LogEntry.parser()));
+  }
+
+  /**
+   * Passes the serialized {@link LogEntry} to {@code reader}, in a buffer that is reused afterward.
+   */
+  public static <T extends @Nullable Object> T readEntry(
+      ByteString bytes, Function<Slice, T> reader) {
+    return isCompressed(bytes)
+        ? useCodec(codec -> reader.apply(codec.decompressEntry(bytes)))
+        : reader.apply(Slice.wrapArray(bytes.toByteArray()));
   }
 
   /** Returns the size by which limits on memory and work count the entry. */
@@ -112,12 +125,10 @@ public final class EntryCompression {
     return bytes.size() > HEADER_BYTES && bytes.byteAt(0) == MARK;
   }
 
-  private static ByteString runConversion(Conversion conversion) {
+  private static <T extends @Nullable Object> T useCodec(Function<Codec, T> action) {
     Codec codec = requireNonNullElseGet(idleCodecs.pollLast(), Codec::new);
     try {
-      return conversion.convertEntry(codec);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      return action.apply(codec);
     } finally {
       idleCodecs.addLast(codec);
     }

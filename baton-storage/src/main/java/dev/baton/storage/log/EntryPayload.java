@@ -2,7 +2,9 @@ package dev.baton.storage.log;
 
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.wire.Slice;
 import dev.baton.raft.Payload;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,17 +14,18 @@ import org.jspecify.annotations.Nullable;
 public final class EntryPayload implements Payload {
   private final ByteString bytes;
   private final int uncompressedBytes;
-  private volatile @Nullable LogEntry proposedEntry;
+  private volatile @Nullable Slice proposedEntry;
 
   public EntryPayload(ByteString bytes) {
     this.bytes = bytes;
     uncompressedBytes = EntryCompression.getUncompressedBytes(bytes);
   }
 
-  /** Retains {@code entry}, so that its leader need not parse it. */
+  /** Retains the uncompressed bytes, so that the leader need not decompress them. */
   public static EntryPayload serializeEntry(LogEntry entry) {
-    var payload = new EntryPayload(EntryCompression.encodeEntry(entry));
-    payload.proposedEntry = entry;
+    byte[] bytes = entry.toByteArray();
+    var payload = new EntryPayload(EntryCompression.encodeEntry(bytes));
+    payload.proposedEntry = Slice.wrapArray(bytes);
     return payload;
   }
 
@@ -37,14 +40,25 @@ public final class EntryPayload implements Payload {
   }
 
   public LogEntry parseEntry() {
-    LogEntry entry = proposedEntry;
-    return entry != null ? entry : EntryCompression.decodeEntry(bytes);
+    return EntryCompression.decodeEntry(bytes);
   }
 
-  /** Returns the entry, and releases the proposed object, which the core's cache would retain. */
-  public LogEntry takeEntry() {
-    LogEntry entry = parseEntry();
-    proposedEntry = null;
-    return entry;
+  /**
+   * Passes the serialized entry to {@code reader}, which must not retain it. This releases the
+   * uncompressed bytes, which the core's cache would retain.
+   */
+  public void consumeEntry(Consumer<Slice> reader) {
+    Slice entry = proposedEntry;
+    if (entry != null) {
+      proposedEntry = null;
+      reader.accept(entry);
+      return;
+    }
+    EntryCompression.<@Nullable Void>readEntry(
+        bytes,
+        decompressed -> {
+          reader.accept(decompressed);
+          return null;
+        });
   }
 }

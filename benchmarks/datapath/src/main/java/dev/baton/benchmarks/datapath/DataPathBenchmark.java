@@ -21,10 +21,10 @@ public final class DataPathBenchmark {
           Duration.ofMinutes(Long.parseLong(arguments[3])));
       return;
     }
-    if (arguments.length != 2
-        || !List.of("record", "replay", "retain", "age").contains(arguments[0])) {
+    boolean hasShardCount = arguments.length == 3 && arguments[0].equals("replay");
+ if ((arguments.length != 2 && !hasShardCount) || !List.of("record", "replay", "retain", "age").contains(arguments[0])) {
       System.err.println(
-          "Usage: benchmarks/datapath/run record|replay|retain FILE, age ID_COUNT, or generate DIRECTORY SHARD_COUNT AGE_MINUTES");
+          "Usage: benchmarks/datapath/run record|retain FILE, replay FILE [SHARD_COUNT], age ID_COUNT, or generate DIRECTORY SHARD_COUNT AGE_MINUTES");
       System.exit(2);
     }
     // The directory is beside FILE, or in the working directory.
@@ -33,7 +33,7 @@ public final class DataPathBenchmark {
     try (var resources = new StoreResources()) {
       switch (arguments[0]) {
         case "record" -> recordLog(file, dataDirectory, resources);
-        case "replay" -> replayLog(file, dataDirectory, resources);
+        case "replay" -> ReplayBenchmark.printReport(file, dataDirectory, resources, hasShardCount ? Integer.parseInt(arguments[2]) : 1);
         case "retain" -> RetainedData.printReport(file, dataDirectory, resources);
         default -> AgedIndex.printReport(dataDirectory, Long.parseLong(arguments[1]));
       }
@@ -50,12 +50,5 @@ public final class DataPathBenchmark {
     }
   }
 
-  private static void replayLog(Path file, Path dataDirectory, StoreResources resources)
-      throws IOException {
-    try (var store = new RocksStateStore(dataDirectory.resolve("state"), resources, _ -> {});
-        var replayer = new LogReplayer(dataDirectory, store)) {
-      Recording.readRecords(file, replayer::replayRecord);
-      replayer.printReport();
-    }
-  }
+  
 }

@@ -1,5 +1,8 @@
 package dev.baton.benchmarks.datapath;
 
+import dev.baton.storage.store.StoreResources;
+import dev.baton.protocol.wire.Slice;
+import dev.baton.core.apply.EntryView;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -48,22 +51,19 @@ final class LogReplayer implements Closeable {
   private static final long SNAPSHOT_INTERVAL_BYTES =
       JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES / Shards.SHARD_COUNT;
 
-  private final CostMeter meter = new CostMeter();
-  private final StatusPoller poller = new StatusPoller(meter);
+  private final CostMeter meter;
+private final StatusPoller poller;
   private final List<Entry> unsyncedEntries = new ArrayList<>();
   private final Closer resources = Closer.create();
-  private final Path dataDirectory;
+  
   private final RocksStateStore store;
   private final SharedLog sharedLog;
   private @Nullable Shard shard;
   private long lastIndex;
   private long snapshotPosition;
-  private long callCount;
-  private long payloadBytes;
+  
 
-  LogReplayer(Path dataDirectory, RocksStateStore store) throws IOException {
-    this.dataDirectory = dataDirectory;
-    this.store = store;
+  LogReplayer(Path dataDirectory, StoreResources storeResources, CostMeter meter) throws IOException { this.meter = meter; poller = new StatusPoller(meter); store = new RocksStateStore(Files.createDirectories(dataDirectory).resolve("state"), storeResources, _ -> {}); resources.register(store::close);
     var segments = resources.register(new FileSegmentStore(dataDirectory.resolve("log")));
     sharedLog =
         resources.register(
@@ -87,36 +87,19 @@ final class LogReplayer implements Closeable {
     switch (kind) {
       case ENTRY -> replayEntry(UnsafeByteOperations.unsafeWrap(value));
       case STATUS_READ -> poller.readStatus(requireNonNull(shard), new String(value, UTF_8));
-      case MEASUREMENT_START -> {
-        saveSnapshot();
-        meter.startMeasurement();
-      }
-      case TOTALS -> {
-        appendEntries();
-        saveSnapshot();
-        meter.finishMeasurement();
-        callCount = ByteBuffer.wrap(value).getLong();
-        payloadBytes = ByteBuffer.wrap(value).getLong(Long.BYTES);
-      }
+      case MEASUREMENT_START, TOTALS -> saveSnapshot();
     }
   }
 
-  /** Releases the shard, to measure its memory. */
-  void printReport() throws IOException {
-    meter.printCosts(callCount);
-    printCheckpointCost();
+  long getStatusChecksum() {
+    return poller.getChecksum();
+  }
+
+  /** Releases the shard, so that its memory can be measured. Returns its live task count. */
+  long releaseShard() {
     long liveTaskCount = requireNonNull(shard).buildSummary().getLiveTaskCount();
-    long usedBytes = measureHeapBytes();
     shard = null;
-    System.out.printf(
-        Locale.ROOT,
-        "calls=%d live_tasks=%d heap_bytes_per_live_task=%d written_bytes_per_payload_byte=%.2f directory_mib=%d status_checksum=%08x%n",
-        callCount,
-        liveTaskCount,
-        (usedBytes - measureHeapBytes()) / liveTaskCount,
-        (double) meter.getWrittenBytes() / payloadBytes,
-        measureDirectoryBytes() >> 20,
-        poller.getChecksum());
+    return liveTaskCount;
   }
 
   @Override
@@ -126,21 +109,21 @@ final class LogReplayer implements Closeable {
 
   private void replayEntry(ByteString bytes) throws IOException {
     LogEntry proposedEntry = Messages.parseWithoutCopy(LogEntry.parser(), bytes);
-    ByteString payload =
-        meter.computeValue(
-            CostMeter.Part.LEADER_ENCODING, () -> EntryCompression.encodeEntry(proposedEntry));
+    ByteString payload = meter.computeValue(CostMeter.Part.LEADER_ENCODING, () -> EntryCompression.encodeEntry(proposedEntry));
     unsyncedEntries.add(new Entry(TERM, ++lastIndex, new EntryPayload(payload)));
     // On a server, one entry of each shard shares a sync.
     if (unsyncedEntries.size() == Shards.SHARD_COUNT) {
       appendEntries();
     }
-    LogEntry entry =
-        meter.computeValue(CostMeter.Part.PARSE, () -> EntryCompression.decodeEntry(payload));
-    meter.runAction(
-        CostMeter.Part.APPLY, () -> requireNonNull(shard).applyEntry(lastIndex, TERM, entry));
-    if (sharedLog.getUncompressedPosition() - snapshotPosition >= SNAPSHOT_INTERVAL_BYTES) {
+    meter.runAction(CostMeter.Part.PARSE, () -> new EntryPayload(payload).consumeEntry(this::applyEntry));
+if (sharedLog.getUncompressedPosition() - snapshotPosition >= SNAPSHOT_INTERVAL_BYTES) {
       saveSnapshot();
     }
+  }
+
+  private void applyEntry(Slice bytes) {
+    var entry = new EntryView(bytes);
+    meter.runAction(CostMeter.Part.APPLY, () -> requireNonNull(shard).applyEntry(lastIndex, TERM, entry));
   }
 
   private void appendEntries() {
@@ -167,7 +150,7 @@ final class LogReplayer implements Closeable {
   }
 
   /** Reads the histories of the live tasks, as a checkpoint or a new owner does. */
-  private void printCheckpointCost() {
+  void printCheckpointCost() {
     var sizeBytes = new AtomicLong();
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     for (long instance : HistoryCatalog.listLiveInstances(store)) {
@@ -185,14 +168,7 @@ final class LogReplayer implements Closeable {
         cpuNanos / 1_000_000);
   }
 
-  private long measureDirectoryBytes() throws IOException {
-    try (Stream<Path> files = Files.walk(dataDirectory)) {
-      return files.mapToLong(file -> file.toFile().length()).sum();
-    }
-  }
+  
 
-  private static long measureHeapBytes() {
-    System.gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-  }
+  
 }

@@ -1,0 +1,128 @@
+package dev.baton.replica.raft;
+
+import com.google.common.base.Suppliers;
+import dev.baton.core.port.EventBatch;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.Mutation;
+import dev.baton.core.port.StateReader;
+import dev.baton.core.port.StateStore;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a shard's writes, in order, on another thread than the shard's. Its reads see every write
+ * that has been submitted. After a failed write, all later ones and the scans fail too.
+ *
+ * <p>At most one batch of events and one of mutations are pending. The shard's thread waits for the
+ * previous one only if the disk is slower than apply. Any thread may read.
+ */
+final class BackgroundWriter implements StateReader {
+  /**
+   * All shards share the spare batches, because each needs a second one for about 0.5% of the time.
+   */
+  private static final Queue<EventBatch> idleBatches = new ArrayBlockingQueue<>(8);
+
+  private final StateStore store;
+  private final Executor executor;
+
+  /** Confined to the shard's thread. */
+  private CompletableFuture<Void> lastOperation = CompletableFuture.completedFuture(null);
+
+  private volatile CompletableFuture<Void> lastAppend = lastOperation;
+  private volatile CompletableFuture<Void> lastWrite = lastOperation;
+
+  /** The pending mutations of {@link Keyspace#INDEX}, which apply reads while they are written. */
+  private volatile Supplier<Map<byte[], Mutation>> pendingIndexMutations = Map::of;
+
+  BackgroundWriter(StateStore store, Executor executor) {
+    this.store = store;
+    this.executor = executor;
+  }
+
+  /** See {@link StateStore#exchangeEvents}. */
+  EventBatch submitEvents(EventBatch batch) {
+    lastAppend.join();
+    EventBatch idleBatch = idleBatches.poll();
+    EventBatch nextBatch = idleBatch != null ? idleBatch : new EventBatch(batch.getSizeBytes());
+    lastAppend = submitOperation(() -> idleBatches.offer(store.exchangeEvents(batch)));
+    return nextBatch;
+  }
+
+  /** {@code write} must write {@code mutations} to the store. */
+  void submitMutations(List<Mutation> mutations, Runnable write) {
+    lastWrite.join();
+    pendingIndexMutations = Suppliers.memoize(() -> indexMutations(mutations));
+    lastWrite =
+        submitOperation(
+            () -> {
+              write.run();
+              pendingIndexMutations = Map::of;
+            });
+  }
+
+  /** Completes once the store holds all that has been submitted. */
+  CompletableFuture<Void> getCompletion() {
+    return lastOperation;
+  }
+
+  @Override
+  public byte @Nullable [] get(Keyspace keyspace, byte[] key) {
+    if (keyspace != Keyspace.INDEX) {
+      awaitWrites(keyspace);
+      return store.get(keyspace, key);
+    }
+    Mutation mutation = pendingIndexMutations.get().get(key);
+    return mutation == null ? store.get(keyspace, key) : mutation.value();
+  }
+
+  @Override
+  public void scan(
+      Keyspace keyspace, byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    awaitWrites(keyspace);
+    store.scan(keyspace, fromKey, toKey, visitor);
+  }
+
+  @Override
+  public void scanEventKeys(byte[] fromKey, byte[] toKey, Predicate<byte[]> visitor) {
+    awaitWrites(Keyspace.HISTORY);
+    store.scanEventKeys(fromKey, toKey, visitor);
+  }
+
+  @Override
+  public void scanOutlines(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    awaitWrites(Keyspace.HISTORY);
+    store.scanOutlines(fromKey, toKey, visitor);
+  }
+
+  private void awaitWrites(Keyspace keyspace) {
+    lastWrite.join();
+    if (keyspace == Keyspace.HISTORY) {
+      lastAppend.join();
+    }
+  }
+
+  private CompletableFuture<Void> submitOperation(Runnable operation) {
+    lastOperation = lastOperation.thenRunAsync(operation, executor);
+    return lastOperation;
+  }
+
+  private static Map<byte[], Mutation> indexMutations(List<Mutation> mutations) {
+    Map<byte[], Mutation> mutationsByKey = new TreeMap<>(Arrays::compareUnsigned);
+    for (Mutation mutation : mutations) {
+      if (mutation.keyspace() == Keyspace.INDEX) {
+        mutationsByKey.put(mutation.key(), mutation);
+      }
+    }
+    return mutationsByKey;
+  }
+}
