@@ -56,8 +56,8 @@ public final class Journal implements AutoCloseable {
   // Few at a time, because the log retains every entry since the start of the oldest download.
   private static final int MAX_DOWNLOAD_COUNT = 4;
   private static final int PROCESSORS_PER_UPLOAD = 8;
-  // For each peer. About 200 MB/s, which bounds the processor time that the sender needs.
-  private static final int MAX_LOG_COPY_COUNT = 3;
+  // For each peer and shard thread. One copy carries about 35 MB/s.
+  @VisibleForTesting static final int MAX_LOG_COPY_COUNT = 2;
   // Puts the threshold of a relocation above the log that is retained for a lagging replica.
   private static final int CATCH_UP_RELOCATION_FACTOR = 3;
 
@@ -86,7 +86,7 @@ public final class Journal implements AutoCloseable {
 
   // Each shard thread applies one backlog, and those threads have at most half of the cores.
   @VisibleForTesting
-  final BacklogScheduler applyScheduler = new BacklogScheduler(Integer.MAX_VALUE, System::nanoTime);
+  final BacklogScheduler applyScheduler = new BacklogScheduler(1, System::nanoTime);
 
   @VisibleForTesting final PeriodicTasks storeMaintenance = new PeriodicTasks("store-maintenance");
 

@@ -294,12 +294,14 @@ class BacklogTest extends ClusterTestBase {
   private boolean observeRequest(String senderName, String receiverName, Lane lane, int serviceId) {
     TestNode sender = cluster.getNode(senderName);
     if (sender != null) {
-      var candidate = new BacklogScheduler.Candidate(1, sender.shardExecutor, true);
-      if (isAnotherShardAdmitted) {
-        var _ = sender.journal.getCopyScheduler(returningName).requestAdmission(candidate);
-      }
-      if (isAnotherShardApplying && senderName.equals(returningName)) {
-        var _ = sender.journal.applyScheduler.requestAdmission(candidate);
+      for (int shard = 1; shard <= Journal.MAX_LOG_COPY_COUNT; shard++) {
+        var candidate = new BacklogScheduler.Candidate(shard, sender.shardExecutor, true);
+        if (isAnotherShardAdmitted) {
+          var _ = sender.journal.getCopyScheduler(returningName).requestAdmission(candidate);
+        }
+        if (isAnotherShardApplying && senderName.equals(returningName)) {
+          var _ = sender.journal.applyScheduler.requestAdmission(candidate);
+        }
       }
     }
     if (lane == Lane.REPLICATION) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.core.port.MonotonicClock;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -28,14 +27,15 @@ public final class BacklogScheduler {
    */
   public record Candidate(int shard, Executor shardExecutor, boolean isPreferredLeader) {}
 
-  private final int maxAdmittedCount;
+  private final int maxCountPerExecutor;
   private final MonotonicClock clock;
   // In order of the first request.
   private final Map<Candidate, Long> lastRequestNanos = new LinkedHashMap<>();
   private long activeUntilNanos;
 
-  public BacklogScheduler(int maxAdmittedCount, MonotonicClock clock) {
-    this.maxAdmittedCount = maxAdmittedCount;
+  /** The limit is for each shard executor, so it grows with the processor count. */
+  public BacklogScheduler(int maxCountPerExecutor, MonotonicClock clock) {
+    this.maxCountPerExecutor = maxCountPerExecutor;
     this.clock = clock;
     activeUntilNanos = clock.getNanos();
   }
@@ -46,12 +46,10 @@ public final class BacklogScheduler {
     activeUntilNanos = nowNanos + IDLE_TIMEOUT_NANOS;
     lastRequestNanos.put(candidate, nowNanos);
     lastRequestNanos.values().removeIf(nanos -> nowNanos - nanos > IDLE_TIMEOUT_NANOS);
-    // One backlog saturates an executor.
-    var busyExecutors = new HashSet<Executor>();
     return lastRequestNanos.keySet().stream()
+        .filter(other -> other.shardExecutor().equals(candidate.shardExecutor()))
         .sorted(Comparator.comparing(Candidate::isPreferredLeader).reversed())
-        .filter(other -> busyExecutors.add(other.shardExecutor()))
-        .limit(maxAdmittedCount)
+        .limit(maxCountPerExecutor)
         .anyMatch(candidate::equals);
   }
 

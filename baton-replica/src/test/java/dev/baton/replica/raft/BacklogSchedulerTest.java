@@ -15,12 +15,13 @@ import org.junit.jupiter.api.Test;
 class BacklogSchedulerTest {
   private final AtomicLong nowNanos = new AtomicLong();
   private final BacklogScheduler scheduler = new BacklogScheduler(3, nowNanos::get);
+  private final Executor executor = createExecutor();
   private final List<Candidate> candidates = new ArrayList<>();
 
   @BeforeEach
   void addCandidates() {
     for (int shard = 0; shard < 5; shard++) {
-      candidates.add(new Candidate(shard, createExecutor(), false));
+      candidates.add(new Candidate(shard, executor, false));
     }
   }
 
@@ -35,17 +36,17 @@ class BacklogSchedulerTest {
 
   @Test
   void admitsShardOfPreferredLeaderFirst() {
-    candidates.add(new Candidate(5, createExecutor(), true));
+    candidates.add(new Candidate(5, executor, true));
 
     assertThat(listAdmittedShards()).contains(5);
     assertThat(listAdmittedShards()).containsExactly(0, 1, 5);
   }
 
   @Test
-  void admitsOneShardOfEachExecutor() {
-    candidates.set(1, new Candidate(1, candidates.getFirst().shardExecutor(), false));
+  void limitsEachExecutorSeparately() {
+    candidates.set(1, new Candidate(1, createExecutor(), false));
 
-    assertThat(listAdmittedShards()).containsExactly(0, 2, 3);
+    assertThat(listAdmittedShards()).containsExactly(0, 1, 2, 3);
   }
 
   @Test
