@@ -4,6 +4,8 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.SendPermit;
+import dev.baton.protocol.AttemptResult;
+import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
@@ -52,6 +54,24 @@ class HandoverTest extends ShardFixture {
 
     assertThat(gateway.calls).hasSize(1);
     assertThat(worker.histories).isEmpty();
+  }
+
+  @Test
+  void replacesARevokedFirstPermitWithoutABackoff() {
+    RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
+    replaceWorker(1);
+    settle();
+    assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.DROP);
+
+    call.callback()
+        .accept(
+            AttemptResult.newBuilder()
+                .setStatus(AttemptStatus.ATTEMPT_STATUS_NOT_SENT)
+                .setReason(SendPermit.REVOCATION_REASON)
+                .build());
+    settle();
+
+    assertThat(gateway.calls).hasSize(2);
   }
 
   @Test

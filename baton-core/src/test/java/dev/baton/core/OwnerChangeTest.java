@@ -118,6 +118,51 @@ class OwnerChangeTest extends ShardFixture {
     assertThat(listTasksOf("worker")).isEqualTo(formerTasks);
   }
 
+  @Test
+  void movesGroupsInStepsFromTheFormerLeadersRegionWhileTheLocalWorkerKeepsUp() {
+    secondWorker.queueingDelayMillis = 200;
+    handOverFromRemoteRegion(/* remoteDelayMillis= */ 0);
+    runFor(Duration.ofSeconds(5));
+    assertThat(listTasksOf("worker")).hasSize(TASK_COUNT);
+
+    secondWorker.queueingDelayMillis = 0;
+    runFor(Duration.ofSeconds(2));
+    assertThat(listTasksOf("second")).hasSizeBetween(TASK_COUNT / 8, TASK_COUNT / 2);
+
+    runFor(Duration.ofSeconds(10));
+    assertThat(listTasksOf("second")).hasSize(TASK_COUNT);
+  }
+
+  @Test
+  void movesAllGroupsFromTheFormerLeadersRegionOnceItsServerIsSilent() {
+    handOverFromRemoteRegion(/* remoteDelayMillis= */ 0);
+    assertThat(listTasksOf("second")).isEmpty();
+
+    liveLeaderTerms.clear();
+    settle();
+
+    assertThat(listTasksOf("second")).hasSize(TASK_COUNT);
+  }
+
+  @Test
+  void leavesNoGroupWithASlowWorkerOfTheFormerLeadersRegion() {
+    handOverFromRemoteRegion(/* remoteDelayMillis= */ 1_000);
+
+    assertThat(listTasksOf("second")).hasSize(TASK_COUNT);
+  }
+
+  private void handOverFromRemoteRegion(long remoteDelayMillis) {
+    startTasks(TASK_COUNT);
+    assertThat(shard.prepareHandover(() -> {})).isTrue();
+    settle();
+    liveLeaderTerms.add(term);
+    electLeader();
+    var remoteWorker = new RecordingWorker("worker", "b", 1);
+    remoteWorker.queueingDelayMillis = remoteDelayMillis;
+    shard.setWorkers(List.of(remoteWorker, secondWorker));
+    settle();
+  }
+
   private void startTasks(int taskCount) {
     while (startedTaskCount < taskCount) {
       startTask("task-" + startedTaskCount++);

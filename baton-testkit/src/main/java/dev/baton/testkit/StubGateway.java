@@ -118,7 +118,8 @@ final class StubGateway implements EffectGateway {
           clock.scheduleAction(
               HOLD_INTERVAL_MILLIS, () -> trySendCall(taskId, call, permit, callback));
       case DROP ->
-          callback.accept(createFailure(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, "permit_revoked"));
+          callback.accept(
+              createFailure(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, SendPermit.REVOCATION_REASON));
       case SEND -> {
         StubProvider provider = requireNonNull(providersByName.get(call.request().getProvider()));
         var stubCall = new StubCall(call.request(), call.effectKey());

@@ -253,7 +253,7 @@ final class CallDispatcher {
         .setAttempt(permit.getAttempt())
         .setPermitTerm(context.term())
         .setReceivedAtMillis(context.clock().getMillis())
-        .setResult(buildUnsentResult("permit_revoked"))
+        .setResult(buildUnsentResult(SendPermit.REVOCATION_REASON))
         .build();
   }
 

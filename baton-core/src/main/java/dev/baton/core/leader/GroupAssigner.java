@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.TransferPlanner.Transfer;
+import dev.baton.core.port.Election;
 import dev.baton.core.state.OwnershipGroup;
 import dev.baton.core.state.OwnershipTable;
 import dev.baton.core.state.Task;
@@ -35,6 +36,7 @@ final class GroupAssigner {
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
   private final TransferPlanner planner;
+  private final RetainedOwners retainedOwners;
   private WorkerDirectory workers;
   private long nextReviewNanos;
   private boolean isReviewNeeded = true;
@@ -52,13 +54,16 @@ final class GroupAssigner {
       LeaderContext context,
       OwnerNotifier owners,
       CallDispatcher dispatcher,
-      WorkerDirectory workers) {
+      WorkerDirectory workers,
+      Election election) {
     this.dispatcher = dispatcher;
     this.context = context;
     this.owners = owners;
     this.workers = workers;
     nextReviewNanos = context.getNanos();
-    planner = new TransferPlanner(context.settings().shard(), owners, nextReviewNanos);
+    retainedOwners = new RetainedOwners(context.state().getRecord(), election);
+    planner =
+        new TransferPlanner(context.settings().shard(), owners, retainedOwners, nextReviewNanos);
   }
 
   void setWorkers(WorkerDirectory workers) {
@@ -140,6 +145,7 @@ final class GroupAssigner {
   /** Must not be called before the previous leader's send lease has expired. */
   void proposeTransfers() {
     long nowNanos = context.getNanos();
+    isReviewNeeded |= retainedOwners.areLost();
     if (pendingCommandCount > 0 || !(isReviewNeeded || nowNanos - nextReviewNanos >= 0)) {
       return;
     }

@@ -3,6 +3,7 @@ package dev.baton.core.leader;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
 
 import dev.baton.core.leader.WaitingCalls.Ticket;
+import dev.baton.core.port.SendPermit;
 import dev.baton.protocol.OpenStepRecord;
 import java.util.SplittableRandom;
 
@@ -39,7 +40,8 @@ record RetryBackoff(SplittableRandom jitter) {
     OpenStepRecord record = ticket.step.getRecord();
     int failureCount = record.getAttemptCount() + ticket.queryCount;
     long delayMillis = 0;
-    if (failureCount > 0) {
+    // A change of the owner or the leader says nothing about the provider.
+    if (failureCount > (record.getReason().equals(SendPermit.REVOCATION_REASON) ? 1 : 0)) {
       long capMillis =
           Math.clamp(
               (nowMillis - record.getScheduledAtMillis()) / 10,

@@ -88,7 +88,7 @@ public final class ShardLeader implements ApplyObserver {
     context.proposals().raiseEntryFormat(state.getRecord().getFormatVersion());
     owners = new OwnerNotifier(state, replica.settings().shard(), term);
     dispatcher = new CallDispatcher(context, owners, replica.outbox());
-    assigner = new GroupAssigner(context, owners, dispatcher, workers);
+    assigner = new GroupAssigner(context, owners, dispatcher, workers, election);
     reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
     loads = new LoadTracker(context, replica.suspects());
     updates = new UpdateProposer(context, owners, dispatcher, reconciliation, loads);

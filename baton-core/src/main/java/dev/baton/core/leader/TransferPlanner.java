@@ -43,6 +43,7 @@ final class TransferPlanner {
 
   private final int shard;
   private final OwnerNotifier owners;
+  private final RetainedOwners retainedOwners;
 
   /**
    * The workers that have lost groups with their session or a term, and may still have the tasks.
@@ -52,7 +53,8 @@ final class TransferPlanner {
   private long nextDrainNanos;
   private long nextRebalanceNanos;
 
-  TransferPlanner(int shard, OwnerNotifier owners, long nowNanos) {
+  TransferPlanner(int shard, OwnerNotifier owners, RetainedOwners retainedOwners, long nowNanos) {
+    this.retainedOwners = retainedOwners;
     this.shard = shard;
     this.owners = owners;
     nextDrainNanos = nowNanos;
@@ -83,13 +85,17 @@ final class TransferPlanner {
     int rebalancedTaskCount = 0;
     for (List<OwnershipGroup> groups : groupsOfEachType) {
       var plan = new TypePlan(groups, workers, transfers);
+      boolean hasRetainedGroups = plan.retainOwners();
       plan.assignGroupsWithoutOwner();
-      if (mayDrain && plan.moveGroups((owner, target) -> owner.isDraining()) > 0) {
+      if (hasRetainedGroups || (mayDrain && plan.moveGroups(plan::continuesDrain) > 0)) {
         nextDrainNanos = nowNanos + MIN_STEP_INTERVAL.toNanos();
       }
       if (mayRebalance) {
         rebalancedTaskCount += plan.moveGroups(plan::improvesBalance);
       }
+    }
+    if (retainedOwners.areLost()) {
+      retainedOwners.clear();
     }
     if (rebalancedTaskCount > 0) {
       nextRebalanceNanos =
@@ -127,6 +133,19 @@ final class TransferPlanner {
       remainingGroups.sort(Comparator.comparing(group -> findFormerOwner(group) == null));
     }
 
+    /** Returns whether a group that this leader has yet to assign stays in another region. */
+    boolean retainOwners() {
+      int groupCount = remainingGroups.size();
+      for (OwnershipGroup group : List.copyOf(remainingGroups)) {
+        WorkerSession owner =
+            owners.findAssignment(group) == null ? retainedOwners.tryRetain(group, workers) : null;
+        if (owner != null) {
+          addTransfer(group, owner);
+        }
+      }
+      return remainingGroups.size() < groupCount;
+    }
+
     /** A draining worker that has no successor gives up its groups at once too. */
     void assignGroupsWithoutOwner() {
       for (OwnershipGroup group : List.copyOf(remainingGroups)) {
@@ -136,6 +155,7 @@ final class TransferPlanner {
                 ? !candidates.isEmpty()
                     || (owners.findAssignment(group) == null && !group.isEmpty())
                 : candidates.isEmpty()
+                    || (retainedOwners.areLost() && retainedOwners.contains(owner))
                     || !(owner.isDraining() || workers.getSessions().contains(owner));
         if (isTransferNeeded) {
           addTransfer(group, selectTarget(group));
@@ -162,11 +182,25 @@ final class TransferPlanner {
       return taskCount;
     }
 
+    boolean continuesDrain(WorkerSession owner, WorkerSession target) {
+      return owner.isDraining() || (isRetained(owner) && canTakeGroup(owner, target));
+    }
+
     boolean improvesBalance(WorkerSession owner, WorkerSession target) {
       return !owner.isDraining()
+          && !isRetained(owner)
           && (!candidates.contains(owner) || loads.count(owner) > loads.count(target) + 1)
           && target.getQueueingDelayMillis()
               <= Math.max(MAX_TARGET_DELAY_MILLIS, owner.getQueueingDelayMillis());
+    }
+
+    private boolean isRetained(WorkerSession owner) {
+      return retainedOwners.contains(owner) && !candidates.contains(owner);
+    }
+
+    /** A ping shows the histories that wait in the target's socket. */
+    private boolean canTakeGroup(WorkerSession owner, WorkerSession target) {
+      return target.getDelayMillis() <= Math.max(MAX_TARGET_DELAY_MILLIS, owner.getDelayMillis());
     }
 
     private @Nullable WorkerSession selectTarget(OwnershipGroup group) {

@@ -23,6 +23,11 @@ public interface WorkerSession {
     return 0;
   }
 
+  /** Returns how long a notification takes to reach its task and to be answered. */
+  default long getDelayMillis() {
+    return getPingDelayMillis() + getQueueingDelayMillis();
+  }
+
   /**
    * Reserves the server's memory for reading a history and passing it to {@link #sendMessage}.
    * Returns the action that releases it, or null if earlier histories must be sent first.

@@ -169,7 +169,7 @@ public final class HttpSender {
           writtenCount++;
         }
         case HOLD -> held.add(exchange);
-        case DROP -> exchange.finishWith(new ExchangeResult.NotSent("permit_revoked"));
+        case DROP -> exchange.finishWith(new ExchangeResult.NotSent(SendPermit.REVOCATION_REASON));
       }
     }
     connection.channel.flush();
