@@ -95,6 +95,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses requests. The 429 reply names the resource."
+      - alert: BatonTwoRegionCapacityLow
+        expr: max by (job) (avg_over_time(baton_two_region_utilization[10m])) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The load needs {{ $value | humanizePercentage }} of two regions' CPU, so the loss of a region would limit new tasks."
+      - alert: BatonServerSlow
+        expr: avg_over_time(baton_slow[10m]) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} leads fewer shards than its share. baton cluster status names the cause."
       - alert: BatonCallDelayHigh
         expr: histogram_quantile(0.99, sum by (le) (rate(baton_call_delay_seconds_bucket[5m]))) > 0.25
         for: 10m

@@ -315,6 +315,39 @@ class ClientCommandsTest {
   }
 
   @Test
+  void clusterStatusShowsLoadAndEvacuation() {
+    addReply(
+        200,
+        "{'nodes':[{'reachable':true,'ready':true,'load':{'cpu_percent':63}}],'evacuated_region':'b',"
+            + "'load':{'two_region_percent':76,'limiting_node':'a1','limiting_cause':'its disk',"
+            + "'warnings':['server a1 is slow']}}");
+    addReply(200, "{}");
+
+    Result result = runClient("cluster status");
+
+    assertThat(result.output())
+        .contains(
+            ": server a1 is slow; the leaders of region b are evacuated",
+            "Load: 76% of two regions' CPU",
+            "Limited by server a1: its disk",
+            " 63 ");
+    assertThat(result.exitCode()).isZero();
+  }
+
+  @Test
+  void evacuateLeadersWaitsUntilTheRegionLeadsNoShard() {
+    addReply(202, "{'membership_version':2}");
+    addReply(200, "{'membership_version':2,'nodes':[{'region':'a','leader_count':3}]}");
+    addReply(200, "{'membership_version':2,'nodes':[{'region':'a','leader_count':0}]}");
+
+    Result result = runClient("cluster evacuate-leaders a --reason maintenance");
+
+    assertThat(requests.getFirst()).startsWith("POST /v1/cluster/regions/a/evacuate ");
+    assertThat(result.output()).endsWith("region=a leader_count=0 complete=true\n");
+    assertThat(result.exitCode()).isZero();
+  }
+
+  @Test
   void clusterStatusIsNotHealthyWhileHistoriesLackACopy() {
     addReply(
         200,

@@ -206,6 +206,18 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
     return findProviders(ProviderClient::isResponding);
   }
 
+  /** Returns the network's round trip to each provider with recent traffic. */
+  public Map<String, Long> getRoundTripsMillis() {
+    Map<String, Long> roundTripsMillis = new HashMap<>();
+    providers.forEach(
+        (name, admission) ->
+            admission
+                .getClient()
+                .findRoundTripMillis()
+                .ifPresent(millis -> roundTripsMillis.put(name, millis)));
+    return roundTripsMillis;
+  }
+
   /** Makes each of {@code names} that is configured either responding or unreachable soon. */
   public void probeProviders(Set<String> names) {
     Maps.filterKeys(providers, names::contains)

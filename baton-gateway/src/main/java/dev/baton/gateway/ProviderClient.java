@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -216,6 +217,10 @@ final class ProviderClient {
             callback.accept(new StatusQueryResult.Inconclusive(), null);
           }
         });
+  }
+
+  OptionalLong findRoundTripMillis() {
+    return callSenders.getPrimarySender().findRoundTripMillis();
   }
 
   void probeEndpoint() {

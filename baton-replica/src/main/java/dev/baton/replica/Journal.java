@@ -339,11 +339,6 @@ public final class Journal implements AutoCloseable {
     return raftLoop;
   }
 
-  /** Returns whether the last write and sync of the log took over 500 ms. */
-  public boolean isDiskSlow() {
-    return sharedLog.isLastWriteSlow();
-  }
-
   /** Stops every replica and releases the data directory. Must not run on a shard's executor. */
   @Override
   public void close() {

@@ -20,7 +20,6 @@ import dev.baton.protocol.ServerLoad;
 import dev.baton.replica.Journal;
 import dev.baton.replica.JournalOptions;
 import dev.baton.server.cluster.ClusterDirectory;
-import dev.baton.server.cluster.DelaySampler;
 import dev.baton.server.cluster.LeaderBalancer;
 import dev.baton.server.cluster.NodeMonitor;
 import dev.baton.server.cluster.NodeStatusExchange;
@@ -39,6 +38,7 @@ import dev.baton.server.membership.MoveExecutor;
 import dev.baton.server.membership.Placement;
 import dev.baton.server.membership.ReplicaReconciler;
 import dev.baton.server.metrics.LeaderMetrics;
+import dev.baton.server.metrics.LoadCollector;
 import dev.baton.server.metrics.MetricsEndpoint;
 import dev.baton.server.metrics.StateCollector;
 import dev.baton.server.routing.ClusterRouter;
@@ -95,6 +95,7 @@ public final class BatonServer implements Closeable {
   private final WorkerEndpoint workers;
   private final Journal journal;
   private final LoadMonitor loadMonitor;
+  private final LeaderBalancer balancer;
   private final NodeMonitor monitor;
   private final ServerSecurity security;
   private final HttpApi api;
@@ -160,20 +161,34 @@ public final class BatonServer implements Closeable {
 
     journal = Journal.open(createJournalOptions(options), transport);
     resources.register(journal::close);
-    loadMonitor = new LoadMonitor(node.region(), shards, journal, leaderMetrics::getSentCallCount);
+    loadMonitor =
+        new LoadMonitor(
+            node.region(),
+            shards,
+            journal,
+            leaderMetrics::getSentCallCount,
+            gateway::getRoundTripsMillis);
+    balancer =
+        new LeaderBalancer(
+            node.name(),
+            membership::getPlacement,
+            shards,
+            exchange,
+            loadMonitor::getLoad,
+            transport::isRelayed);
     monitor =
         new NodeMonitor(
             journal,
             shards,
             directory,
             exchange,
-            new DelaySampler(shards, leaderMetrics.getCommitLatency()),
             createStatusSupplier(),
             membership::findClusterConflict);
     metrics
         .getRegistry()
         .getPrometheusRegistry()
         .register(new StateCollector(monitor, gateway, shards, security));
+    metrics.getRegistry().getPrometheusRegistry().register(new LoadCollector(monitor));
     membership.loadFile(journal.getFounderId());
     var membershipClient = new MembershipClient(router, membership);
     transport.start();
@@ -307,17 +322,19 @@ public final class BatonServer implements Closeable {
   }
 
   private void startPeriodicTasks(ClusterDirectory directory, FileStore fileStore) {
-    var balancer =
-        new LeaderBalancer(
-            node.name(), membership::getPlacement, shards, exchange, transport::isRelayed);
     PeriodicTasks controlTasks = resources.register(new PeriodicTasks("server-control"));
     controlTasks.scheduleTask(ClusterRouter.TICK_INTERVAL, router::tick);
-    controlTasks.scheduleTask(NodeMonitor.TICK_INTERVAL, monitor::tick);
+    // In one task, so that each decision is published at once.
+    controlTasks.scheduleTask(
+        NodeMonitor.TICK_INTERVAL,
+        () -> {
+          PeriodicTasks.guardTask(balancer::tick).run();
+          monitor.tick();
+        });
     controlTasks.scheduleTask(PeerSampleExchange.TICK_INTERVAL, samples::tick);
     controlTasks.scheduleTask(MEMBERSHIP_INTERVAL, this::updateServerUrls);
-    controlTasks.scheduleTask(LeaderBalancer.TICK_INTERVAL, balancer::tick);
     controlTasks.scheduleTask(
-        PROBE_INTERVAL, () -> gateway.probeProviders(directory.listUnreachableProviders()));
+        PROBE_INTERVAL, () -> gateway.probeProviders(directory.listSuspectedProviders()));
     // Has its own thread, because a failing disk can block it.
     resources
         .register(new PeriodicTasks("resource-usage"))
@@ -353,7 +370,8 @@ public final class BatonServer implements Closeable {
     Supplier<ServerLoad> load =
         Suppliers.memoizeWithExpiration(loadMonitor::getLoad, LOAD_EXCHANGE_INTERVAL);
     return () ->
-        NodeStatus.newBuilder()
+        balancer
+            .addDecision(NodeStatus.newBuilder())
             .setLoad(load.get())
             .setRelease(FormatVersions.RELEASE)
             .addAllWorkers(workers.listWorkers())
@@ -366,7 +384,6 @@ public final class BatonServer implements Closeable {
             .setIncompleteReplicaCount(countIncompleteReplicas())
             .putAllCertificateExpiriesMillis(
                 Maps.transformValues(security.getCertificateExpiries(), Instant::toEpochMilli))
-            .setSlowDisk(journal.isDiskSlow())
             .setCallCounters(callCounters.get())
             .build();
   }

@@ -41,6 +41,8 @@ import picocli.CommandLine.Spec;
       NodeCommand.Add.class,
       NodeCommand.Drain.class,
       NodeCommand.Remove.class,
+      RegionCommand.Evacuate.class,
+      RegionCommand.Restore.class,
     })
 public final class ClusterCommand {
   @Spec private CommandSpec command;

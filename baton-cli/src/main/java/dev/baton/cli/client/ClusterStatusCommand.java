@@ -33,6 +33,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
           "draining",
           "replica_count",
           "leader_count",
+          "load/cpu_percent",
           "unreachable_providers");
 
   /** The same as in the alert BatonCertificateExpiring. */
@@ -57,6 +58,12 @@ final class ClusterStatusCommand implements Callable<Integer> {
         findings.add(
             "the rebalancing is pending without a move; an added server gets replicas only with the cluster's release and the right region");
       }
+      cluster.at("/load/warnings").forEach(warning -> findings.add(warning.asText()));
+      if (cluster.has("evacuated_region")) {
+        findings.add(
+            "the leaders of region %s are evacuated until restore-leaders"
+                .formatted(cluster.path("evacuated_region").asText()));
+      }
       findings.addAll(findCertificateWarnings(cluster));
       output.printDocument(cluster, () -> printCluster(output, cluster, findings));
       return problems.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
@@ -72,6 +79,17 @@ final class ClusterStatusCommand implements Callable<Integer> {
                 problems.isEmpty() ? "healthy" : String.join("; ", problems)));
     if (cluster.has("cluster_id")) {
       output.printLine("cluster_id: \"%s\"".formatted(cluster.path("cluster_id").asText()));
+    }
+    JsonNode load = cluster.path("load");
+    if (load.has("two_region_percent")) {
+      output.printLine(
+          "Load: %d%% of two regions' CPU".formatted(load.path("two_region_percent").asInt()));
+    }
+    if (load.has("limiting_node")) {
+      output.printLine(
+          "Limited by server %s: %s"
+              .formatted(
+                  load.path("limiting_node").asText(), load.path("limiting_cause").asText()));
     }
     output.printSection(cluster.path("nodes"), NODE_COLUMNS);
     output.printSection(

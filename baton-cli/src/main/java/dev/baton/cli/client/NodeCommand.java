@@ -5,68 +5,20 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.time.Duration;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Submits a membership change and prints its progress. The cluster completes it by itself. */
-abstract class NodeCommand implements Callable<Integer> {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-
-  @Mixin private ClientOptions options;
-  @Mixin private ReasonOption reason;
-
+/** Adds, drains or removes a server. */
+abstract class NodeCommand extends MembershipCommand {
   @Parameters(paramLabel = "NAME", description = "The server's name.")
   String nodeName;
-
-  @Option(
-      names = "--no-wait",
-      description = "Exits once the change is saved, before replicas have moved.")
-  private boolean skipsWait;
-
-  abstract JsonNode submitChange(ApiClient client, ObjectNode body) throws InterruptedException;
 
   /** {@code node} is the server's entry in {@code cluster}. */
   abstract boolean isComplete(JsonNode cluster, JsonNode node);
 
   @Override
-  public final Integer call() throws InterruptedException {
-    Output output = options.createOutput();
-    try (ApiClient client = options.openClient()) {
-      JsonNode reply = submitChange(client, reason.createBody());
-      output.printConfirmation(
-          reply, "The change is saved, and continues if this command is interrupted.");
-      if (!skipsWait) {
-        waitForCompletion(client, output, reply.path("membership_version").asLong());
-      }
-    }
-    return ExitCodes.SUCCESS;
-  }
-
-  private void waitForCompletion(ApiClient client, Output output, long version)
-      throws InterruptedException {
-    JsonNode lastProgress = null;
-    while (true) {
-      JsonNode cluster = client.getJson(ApiPath.of("/v1/cluster"));
-      if (cluster.path("membership_version").asLong() >= version) {
-        ObjectNode progress = describeProgress(cluster);
-        if (!progress.equals(lastProgress)) {
-          output.printConfirmation(progress, formatProgress(progress));
-        }
-        if (progress.path("complete").asBoolean()) {
-          return;
-        }
-        lastProgress = progress;
-      }
-      Thread.sleep(POLL_INTERVAL);
-    }
-  }
-
-  private ObjectNode describeProgress(JsonNode cluster) {
+  final ObjectNode describeProgress(JsonNode cluster) {
     JsonNode node =
         cluster
             .path("nodes")
@@ -81,13 +33,6 @@ abstract class NodeCommand implements Callable<Integer> {
         .put("replica_count", node.path("replica_count").asInt())
         .put("cluster_move_count", cluster.path("moves").size())
         .put("complete", isComplete(cluster, node));
-  }
-
-  private static String formatProgress(JsonNode progress) {
-    return progress
-        .propertyStream()
-        .map(field -> field.getKey() + "=" + field.getValue().asText())
-        .collect(Collectors.joining(" "));
   }
 
   @Command(

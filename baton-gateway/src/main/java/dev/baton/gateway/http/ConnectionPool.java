@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -35,6 +36,9 @@ final class ConnectionPool {
   private final Set<HttpConnection> connections = new HashSet<>();
   // A superset of the connections that can send.
   private final SequencedSet<HttpConnection> candidates = new LinkedHashSet<>();
+  private final RoundTripMeter roundTrip = new RoundTripMeter();
+  // The connection that was opened or selected for a request last.
+  private @Nullable HttpConnection latestConnection;
   private int connectingCount;
   // An estimate at first, then the limit of the latest connection.
   private volatile int exchangesPerConnection;
@@ -69,6 +73,11 @@ final class ConnectionPool {
     return responding;
   }
 
+  /** Safe for use by any thread. */
+  OptionalLong findRoundTripMillis() {
+    return roundTrip.findRoundTripMillis(System.nanoTime());
+  }
+
   boolean isEmpty() {
     return connections.isEmpty() && connectingCount == 0;
   }
@@ -86,7 +95,8 @@ final class ConnectionPool {
   @Nullable HttpConnection findWritableConnection(long nowNanos) {
     while (!candidates.isEmpty()) {
       if (candidates.getFirst().canSend(nowNanos)) {
-        return candidates.getFirst();
+        latestConnection = candidates.getFirst();
+        return latestConnection;
       }
       candidates.removeFirst();
     }
@@ -148,6 +158,10 @@ final class ConnectionPool {
       }
     }
     updateResponding(nowNanos);
+    if (latestConnection != null) {
+      TcpSockets.sampleRoundTrip(latestConnection.channel)
+          .ifPresent(sample -> roundTrip.recordSample(sample, nowNanos));
+    }
     // A new connection has been tried for a second by then, and its timeout adds no evidence.
     if (isPingUnansweredFor(RECENT_READ_NANOS, nowNanos)) {
       markUnreachable("no connection has answered a PING");
@@ -233,6 +247,7 @@ final class ConnectionPool {
     markReachable();
     exchangesPerConnection = connection.getMaxExchangeCount();
     connections.add(connection);
+    latestConnection = connection;
     addresses.preferAddress(connection.address);
     var _ = connection.certificateRejection.thenAccept(this::handleCertificateRejection);
     connection.setCapacityListener(() -> offerConnection(connection));

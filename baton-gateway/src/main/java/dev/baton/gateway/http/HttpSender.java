@@ -9,6 +9,7 @@ import dev.baton.gateway.spi.OutboundRequest;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -82,6 +83,11 @@ public final class HttpSender {
   /** Returns whether an open connection has read data in the last second. */
   public boolean isResponding() {
     return pool.isResponding();
+  }
+
+  /** See {@link RoundTripMeter#findRoundTripMillis}. */
+  public OptionalLong findRoundTripMillis() {
+    return pool.findRoundTripMillis();
   }
 
   /** Connects without a request, unless the endpoint is responding. */

@@ -1,11 +1,16 @@
 package dev.baton.gateway.http;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.nio.NioChannelOption;
 import java.util.Map;
+import java.util.Optional;
 import jdk.net.ExtendedSocketOptions;
 
 /**
@@ -38,6 +43,19 @@ final class TcpSockets {
                     keepAliveIntervalSeconds,
                     NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
                     USER_TIMEOUT_SECONDS / keepAliveIntervalSeconds - 1));
+  }
+
+  /** Returns nothing for a closed channel, and on systems other than Linux. */
+  static Optional<RoundTripMeter.Sample> sampleRoundTrip(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+      return Optional.empty();
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    return Optional.of(
+        new RoundTripMeter.Sample(
+            MICROSECONDS.toNanos(info.rtt()),
+            MILLISECONDS.toNanos(info.lastAckRecv()),
+            info.retransmits() > 0));
   }
 
   /** Returns whether a retransmission timeout has passed since the latest acknowledgement. */

@@ -2,6 +2,7 @@ package dev.baton.server.cluster;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.Member;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Locates shards from the placement, the local replicas and the other servers' statuses. */
@@ -83,11 +85,23 @@ public final class ClusterDirectory implements ShardLocator {
     return names;
   }
 
-  /** Returns the providers that some server reports as unreachable. */
-  public Set<String> listUnreachableProviders() {
-    return getPlacement().listMembers().stream()
-        .flatMap(node -> exchange.getStatus(node.getName()).getUnreachableProvidersList().stream())
-        .collect(Collectors.toSet());
+  /**
+   * Returns the providers whose path this server must test even without calls: those that some
+   * server cannot reach, and those whose round trip keeps this server from leading.
+   */
+  public Set<String> listSuspectedProviders() {
+    NodeStatus local = exchange.getStatus(localNode.name());
+    Stream<String> distantProviders =
+        Maps.filterValues(
+            local.getLoad().getProviderRoundTripMillisMap(),
+            millis -> local.hasLeaderLimit() && millis > Bottleneck.MAX_USUAL_PATH_MILLIS)
+            .keySet()
+            .stream();
+    Stream<String> unreachableProviders =
+        getPlacement().listMembers().stream()
+            .flatMap(
+                node -> exchange.getStatus(node.getName()).getUnreachableProvidersList().stream());
+    return Stream.concat(distantProviders, unreachableProviders).collect(Collectors.toSet());
   }
 
   ClusterStatus describeCluster() {
@@ -98,7 +112,8 @@ public final class ClusterDirectory implements ShardLocator {
         getPlacement().listMembers().stream().map(node -> describeNode(node, shards)).toList(),
         shards,
         describeWorkers(),
-        getPlacement().membership());
+        getPlacement().membership(),
+        ClusterLoad.summarizeCluster(new ClusterSnapshot(getPlacement(), exchange::getStatus)));
   }
 
   private ClusterStatus.ShardInfo describeShard(int shard) {

@@ -14,7 +14,8 @@ public record ClusterStatus(
     List<NodeInfo> nodes,
     List<ShardInfo> shards,
     List<WorkerInfo> workers,
-    Membership membership) {
+    Membership membership,
+    ClusterLoad load) {
 
   /**
    * A member. One that is not reachable is not ready, leads no shard, and has an empty {@code

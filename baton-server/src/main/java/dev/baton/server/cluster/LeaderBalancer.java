@@ -2,34 +2,47 @@ package dev.baton.server.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.TextFormat;
+import dev.baton.protocol.LeaderLimit;
+import dev.baton.protocol.NodeStatus;
+import dev.baton.protocol.ServerLoad;
 import dev.baton.server.membership.Placement;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Hands over this server's shards as its {@link HandoverPlanner} decides. */
+/** Carries out the decisions of this server's {@link PlacementPolicy}. */
 public final class LeaderBalancer {
-  /** At most one handover starts in each tick. */
-  public static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+  private static final Logger logger = LoggerFactory.getLogger(LeaderBalancer.class);
 
+  private final String nodeName;
+  private final Supplier<Placement> placement;
   private final LocalShards localShards;
-  private final HandoverPlanner planner;
+  private final NodeStatusExchange exchange;
+  private final Supplier<ServerLoad> localLoad;
+  private final PlacementPolicy policy;
+  private volatile PlacementPolicy.Decision decision = PlacementPolicy.Decision.NONE;
 
   public LeaderBalancer(
       String nodeName,
       Supplier<Placement> placement,
       LocalShards localShards,
       NodeStatusExchange exchange,
+      Supplier<ServerLoad> localLoad,
       Predicate<String> isRelayed) {
+    this.nodeName = nodeName;
+    this.placement = placement;
     this.localShards = localShards;
-    planner =
-        new HandoverPlanner(
+    this.exchange = exchange;
+    this.localLoad = localLoad;
+    policy =
+        new PlacementPolicy(
             nodeName,
-            placement,
-            exchange::getStatus,
             // A handover through a relay takes long enough to make calls overdue.
             (shard, followerName) ->
                 !isRelayed.test(followerName)
@@ -44,9 +57,43 @@ public final class LeaderBalancer {
             .filter(ShardHost::isActiveLeader)
             .map(ShardHost::getIndex)
             .toList();
-    planner
-        .planHandover(leaderShards, System.nanoTime())
-        .ifPresent(handover -> getHost(handover.shard()).startHandover(handover.successorName()));
+    var cluster = new ClusterSnapshot(placement.get(), this::getStatus);
+    LeaderLimit previousLimit = decision.leaderLimit();
+    decision = policy.decide(cluster, leaderShards, System.nanoTime());
+    logLimitChange(previousLimit, decision.leaderLimit());
+    if (logger.isTraceEnabled()) {
+      logger.trace(
+          "leader_count={} load={}",
+          leaderShards.size(),
+          TextFormat.shortDebugString(localLoad.get()));
+    }
+    for (PlacementPolicy.Handover handover : decision.handovers()) {
+      getHost(handover.shard()).startHandover(handover.successorName());
+    }
+  }
+
+  /** Adds what the other servers must know of the last decision. It is thread-safe. */
+  public NodeStatus.Builder addDecision(NodeStatus.Builder status) {
+    return decision.addToStatus(status);
+  }
+
+  private NodeStatus getStatus(String name) {
+    NodeStatus status = exchange.getStatus(name);
+    return name.equals(nodeName) ? status.toBuilder().setLoad(localLoad.get()).build() : status;
+  }
+
+  private static void logLimitChange(
+      @Nullable LeaderLimit previous, @Nullable LeaderLimit current) {
+    if (current == null) {
+      if (previous != null) {
+        logger.info("This server can lead its share of the shards again");
+      }
+    } else if (previous == null || current.getMaxLeaderCount() < previous.getMaxLeaderCount()) {
+      logger.warn(
+          "This server limits itself to leader_count={}, because {}",
+          current.getMaxLeaderCount(),
+          current.getCause());
+    }
   }
 
   private ShardHost getHost(int shard) {

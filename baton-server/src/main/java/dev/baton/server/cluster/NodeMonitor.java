@@ -31,8 +31,6 @@ public final class NodeMonitor implements ClusterMonitor {
   private final NodeStatusExchange exchange;
   private final Supplier<NodeStatus> baseStatus;
   private final Supplier<@Nullable String> clusterConflict;
-  private final DelaySampler delaySampler;
-  private final SlownessDetector slowness = new SlownessDetector();
   private final WarmUpDetector warmUp = new WarmUpDetector(System.nanoTime());
 
   /** A replica has caught up once it has applied a read index that it obtained after joining. */
@@ -50,7 +48,6 @@ public final class NodeMonitor implements ClusterMonitor {
       LocalShards localShards,
       ClusterDirectory directory,
       NodeStatusExchange exchange,
-      DelaySampler delaySampler,
       Supplier<NodeStatus> baseStatus,
       Supplier<@Nullable String> clusterConflict) {
     this.clusterConflict = clusterConflict;
@@ -58,7 +55,6 @@ public final class NodeMonitor implements ClusterMonitor {
     this.localShards = localShards;
     this.directory = directory;
     this.exchange = exchange;
-    this.delaySampler = delaySampler;
     this.baseStatus = baseStatus;
   }
 
@@ -99,14 +95,6 @@ public final class NodeMonitor implements ClusterMonitor {
         status.putLeaderTerms(host.getIndex(), term);
       }
     }
-    delaySampler
-        .pollSample(status.getLeaderTermsCount() > 0)
-        .ifPresent(
-            sample ->
-                slowness.recordSample(
-                    sample,
-                    listPeerStatuses(Lists.transform(placement.listMembers(), Member::getName))));
-    slowness.fillStatus(status);
     notReadyReason = updateReadiness(placement);
     List<Integer> caughtUpShards = listCaughtUpShards(placement);
     warmUp.recordLag(localShards.getMaxThreadLag(), !caughtUpShards.isEmpty(), System.nanoTime());

@@ -129,6 +129,8 @@ final class RouteTable {
     addEndpoint(PUT, "/v1/cluster/nodes/:name", OPERATORS, nodes::addNode);
     addEndpoint(POST, "/v1/cluster/nodes/:name/drain", OPERATORS, nodes::drainNode);
     addEndpoint(POST, "/v1/cluster/nodes/:name/remove", OPERATORS, nodes::removeNode);
+    addEndpoint(POST, "/v1/cluster/regions/:name/evacuate", OPERATORS, nodes::evacuateLeaders);
+    addEndpoint(POST, "/v1/cluster/regions/:name/restore", OPERATORS, nodes::restoreLeaders);
   }
 
   void addDataLossRoutes(DataLossEndpoints losses) {

@@ -1,7 +1,10 @@
 package dev.baton.server.load;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import dev.baton.core.port.MinimumCommitLatency;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.ServerLoad;
@@ -9,8 +12,10 @@ import dev.baton.replica.Journal;
 import dev.baton.server.shard.LocalShards;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** Measures this server's {@link ServerLoad}. */
@@ -26,6 +31,7 @@ public final class LoadMonitor {
   private final LocalShards shards;
   private final Journal journal;
   private final LongSupplier callCount;
+  private final Supplier<Map<String, Long>> providerRoundTripsMillis;
   private final List<ExecutorProbe> shardProbes;
   private final List<ExecutorProbe> raftProbes;
   private final DelayWindow scheduling = new DelayWindow();
@@ -34,8 +40,11 @@ public final class LoadMonitor {
   private final DelayWindow raft = new DelayWindow();
   private final DelayWindow disk = new DelayWindow();
   private final DelayWindow commits = new DelayWindow();
+  private final DelayWindow replication = new DelayWindow();
   private final DelayWindow workers = new DelayWindow();
   private final MinimumCommitLatency minimumCommitLatency = new MinimumCommitLatency();
+  private final MinimumCommitLatency minimumReplicationLatency = new MinimumCommitLatency();
+  private final ReplicationProbe replicationProbe = new ReplicationProbe();
   private final CapacityMeter capacityMeter = new CapacityMeter();
   private volatile List<ExecutorProbe> httpProbes = List.of();
   private volatile ServerLoad load = ServerLoad.getDefaultInstance();
@@ -44,7 +53,13 @@ public final class LoadMonitor {
   private long tickCount;
 
   /** {@code callCount} supplies the number of calls that this server has sent. */
-  public LoadMonitor(String region, LocalShards shards, Journal journal, LongSupplier callCount) {
+  public LoadMonitor(
+      String region,
+      LocalShards shards,
+      Journal journal,
+      LongSupplier callCount,
+      Supplier<Map<String, Long>> providerRoundTripsMillis) {
+    this.providerRoundTripsMillis = providerRoundTripsMillis;
     this.region = region;
     this.shards = shards;
     this.journal = journal;
@@ -75,7 +90,12 @@ public final class LoadMonitor {
     shardThreads.recordSample(sampleMaxDelayMillis(shardProbes, nowNanos), elapsedNanos);
     raft.recordSample(sampleMaxDelayMillis(raftProbes, nowNanos), elapsedNanos);
     disk.recordSample(journal.getWriteDelay().toMillis(), elapsedNanos);
-    commits.recordSample(measureCommitDelayMillis(nowNanos), elapsedNanos);
+    long commitMillis = measureCommitLatencyMillis(nowNanos);
+    long commitExcessMillis = subtractMinimum(commitMillis, minimumCommitLatency, nowNanos);
+    commits.recordSample(commitExcessMillis, elapsedNanos);
+    long replicationMillis = replicationProbe.sampleLatencyMillis(shards.getHosts(), nowNanos);
+    replication.recordSample(
+        subtractMinimum(replicationMillis, minimumReplicationLatency, nowNanos), elapsedNanos);
     workers.recordSample(measureWorkerDelayMillis(), elapsedNanos);
     ServerLoad.Builder builder =
         load.toBuilder()
@@ -85,6 +105,11 @@ public final class LoadMonitor {
             .setRaft(raft.computeDelay())
             .setDisk(disk.computeDelay())
             .setCommits(commits.computeDelay())
+            .setMinCommitLatencyMillis(Ints.saturatedCast(commitMillis - commitExcessMillis))
+            .setReplication(replication.computeDelay())
+            .clearProviderRoundTripMillis()
+            .putAllProviderRoundTripMillis(
+                Maps.transformValues(providerRoundTripsMillis.get(), Ints::saturatedCast))
             .setWorkers(workers.computeDelay());
     if (tickCount++ % TICKS_PER_CAPACITY_SAMPLE == 0) {
       capacityMeter.measureCapacity(builder, callCount.getAsLong(), pausedNanos);
@@ -93,18 +118,20 @@ public final class LoadMonitor {
     lastTickNanos = nowNanos;
   }
 
-  private long measureCommitDelayMillis(long nowNanos) {
-    long latencyMillis =
-        computeMedian(
-            shards.getHosts().stream()
-                .filter(host -> host.getLeaderTerm() != 0)
-                .mapToLong(host -> host.getCommitLatencyMillis(nowNanos))
-                .filter(millis -> millis > 0));
+  private long measureCommitLatencyMillis(long nowNanos) {
+    return computeMedian(
+        shards.getHosts().stream()
+            .filter(host -> host.getLeaderTerm() != 0)
+            .mapToLong(host -> host.getCommitLatencyMillis(nowNanos))
+            .filter(millis -> millis > 0));
+  }
+
+  /** A latency of 0 is no measurement. */
+  private static long subtractMinimum(
+      long latencyMillis, MinimumCommitLatency minimum, long nowNanos) {
     return latencyMillis == 0
         ? 0
-        : NANOSECONDS.toMillis(
-            minimumCommitLatency.recordSample(
-                Duration.ofMillis(latencyMillis).toNanos(), nowNanos));
+        : NANOSECONDS.toMillis(minimum.recordSample(MILLISECONDS.toNanos(latencyMillis), nowNanos));
   }
 
   /** Tasks run in the leader's region if it has a worker. */

@@ -11,6 +11,7 @@ import dev.baton.protocol.Membership;
 import dev.baton.server.config.NodeConfig;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.List;
 
 /**
  * An operator's changes. Each is idempotent, and throws {@link IllegalArgumentException} with the
@@ -100,6 +101,33 @@ public final class MembershipChanges {
     return membership.getRemovedNamesList().contains(nodeName)
         ? membership
         : deactivateNode(membership, nodeName, MemberState.MEMBER_STATE_REMOVING);
+  }
+
+  public static Membership evacuateLeaders(Membership membership, String region) {
+    checkRegionExists(membership, region);
+    String evacuatedRegion = membership.getEvacuatedRegion();
+    checkArgument(
+        evacuatedRegion.equals(region) || !listRegions(membership).contains(evacuatedRegion),
+        "The leaders of region=%s are evacuated, and one region cannot lead every shard. Restore them first.",
+        evacuatedRegion);
+    return membership.toBuilder().setEvacuatedRegion(region).build();
+  }
+
+  public static Membership restoreLeaders(Membership membership, String region) {
+    if (membership.getEvacuatedRegion().equals(region)) {
+      return membership.toBuilder().clearEvacuatedRegion().build();
+    }
+    checkRegionExists(membership, region);
+    return membership;
+  }
+
+  private static void checkRegionExists(Membership membership, String region) {
+    List<String> regions = listRegions(membership);
+    checkArgument(regions.contains(region), "region=%s is not one of %s.", region, regions);
+  }
+
+  private static List<String> listRegions(Membership membership) {
+    return membership.getMembersList().stream().map(Member::getRegion).distinct().toList();
   }
 
   private static Membership deactivateNode(

@@ -49,6 +49,10 @@ public record Placement(Membership membership) {
     return requireNonNull(findMember(nodeName), nodeName).getRegion();
   }
 
+  public boolean areLeadersEvacuated(Member member) {
+    return member.getRegion().equals(membership.getEvacuatedRegion());
+  }
+
   boolean isActive(String nodeName) {
     Member member = findMember(nodeName);
     return member != null && member.getState() == MemberState.MEMBER_STATE_ACTIVE;

@@ -115,10 +115,6 @@ public final class LeaderMetrics implements ShardMetrics {
     return sendDelay.count();
   }
 
-  public Timer getCommitLatency() {
-    return commitLatency;
-  }
-
   /** Returns the totals that this server shares with the others. */
   public CallCounters buildCallCounters(List<ProviderStatus> providers) {
     return CallCounters.newBuilder()

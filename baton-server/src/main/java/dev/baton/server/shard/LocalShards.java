@@ -4,7 +4,6 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import dev.baton.core.Shard;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.ShardLeader;
@@ -118,20 +117,6 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
 
   public Duration getMaxThreadLag() {
     return Collections.max(Lists.transform(threads, ShardThread::getLag));
-  }
-
-  /**
-   * Returns the lag that at least half of the replicas had on average during {@code period}, which
-   * must have begun at the last call.
-   */
-  public long takeMedianThreadLagMillis(Duration period) {
-    Map<ShardThread, Long> lags = Maps.toMap(threads, thread -> thread.takeMeanLagMillis(period));
-    List<Long> sortedLags =
-        hosts.values().stream()
-            .map(host -> lags.getOrDefault(host.getThread(), 0L))
-            .sorted()
-            .toList();
-    return sortedLags.isEmpty() ? 0 : sortedLags.get(sortedLags.size() / 2);
   }
 
   public long sumLiveHistoryBytes() {

@@ -1,7 +1,6 @@
 package dev.baton.server.shard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -12,7 +11,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +36,6 @@ final class ShardThread implements Executor, AutoCloseable {
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
   private final List<Runnable> tickListeners = new CopyOnWriteArrayList<>();
   private final AtomicBoolean needsWakeUp = new AtomicBoolean();
-  private final AtomicLong squaredLagMillis = new AtomicLong();
   private final Thread thread;
   private volatile long nextTickNanos = System.nanoTime();
   private volatile boolean closed;
@@ -60,14 +57,6 @@ final class ShardThread implements Executor, AutoCloseable {
   /** Returns for how long the next tick has been waiting behind other work. */
   Duration getLag() {
     return Duration.ofNanos(Math.max(0, System.nanoTime() - nextTickNanos));
-  }
-
-  /**
-   * Returns the mean lag during {@code period}, which must have begun at the last call. Each lag is
-   * weighted by its duration, because a thread that stalls runs few ticks.
-   */
-  long takeMeanLagMillis(Duration period) {
-    return Math.max(squaredLagMillis.getAndSet(0) / period.toMillis(), getLag().toMillis());
   }
 
   @Override
@@ -130,8 +119,6 @@ final class ShardThread implements Executor, AutoCloseable {
   // All threads tick at the same instants, so their entries share an fsync and a socket write.
   private void runTick() {
     long nowNanos = System.nanoTime();
-    long lagMillis = NANOSECONDS.toMillis(nowNanos - nextTickNanos);
-    squaredLagMillis.addAndGet(lagMillis * lagMillis);
     nextTickNanos = nowNanos + TICK_INTERVAL_NANOS - Math.floorMod(nowNanos, TICK_INTERVAL_NANOS);
     isTickQueued = false;
     tickListeners.forEach(Runnable::run);

@@ -538,6 +538,38 @@ paths:
           description: The change is saved. Replicas move in the background.
           content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/regions/{name}/evacuate:
+    post:
+      operationId: evacuateLeaders
+      tags: [cluster]
+      summary: Moves all leaders out of a region, which keeps its replicas.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "202":
+          description: The change is saved. Leaders move in the background.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/regions/{name}/restore:
+    post:
+      operationId: restoreLeaders
+      tags: [cluster]
+      summary: Lets an evacuated region lead again.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "202":
+          description: The change is saved. Leaders move in the background.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/accept-data-loss:
     post:
       operationId: acceptDataLoss
@@ -1017,6 +1049,31 @@ components:
         membership_version: {type: integer, format: int64}
         rebalancing: {type: boolean}
         moves: {type: array, items: {$ref: "#/components/schemas/ReplicaMove"}}
+        evacuated_region: {type: string, description: Present while an operator keeps the leaders out of that region.}
+        load: {$ref: "#/components/schemas/ClusterLoad"}
+    ClusterLoad:
+      type: object
+      required: [warnings]
+      properties:
+        two_region_percent: {type: integer, description: The share of the remaining CPU that the load would need after the worst loss of one region. Absent with fewer than two ready regions.}
+        limiting_node: {type: string, description: "An overloaded server, or else a slow one, or else the one with the least spare CPU."}
+        limiting_cause: {type: string}
+        warnings: {type: array, items: {type: string}}
+    NodeLoad:
+      type: object
+      description: Of the last second.
+      properties:
+        cpu_percent: {type: integer, description: The used share of the CPU that the server and the workers on its cores can get.}
+        available_millicores: {type: integer}
+        calls_per_second: {type: integer}
+        capacity_calls_per_second: {type: integer, description: The call rate at which the CPU would be exhausted. It is too low at a low load.}
+        delays_ms:
+          type: object
+          description: The mean queueing delay of each stage.
+          additionalProperties: {type: integer}
+        leader_limit: {type: integer, description: Present while the server is slow.}
+        slow_cause: {type: string}
+        overload_cause: {type: string, description: Present while the server limits new tasks.}
     ReplicaMove:
       type: object
       required: [shard, source, target]
@@ -1059,6 +1116,7 @@ components:
           description: When the certificates `node`, `authority` and `provider:NAME` expire.
           additionalProperties: {type: string, format: date-time}
         calls: {$ref: "#/components/schemas/CallCounters"}
+        load: {$ref: "#/components/schemas/NodeLoad"}
     CallCounters:
       type: object
       properties:

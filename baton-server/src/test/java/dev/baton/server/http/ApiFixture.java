@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.Membership;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.server.BatchingTransport;
 import dev.baton.server.config.ClusterConfig;
@@ -29,12 +30,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 
 /** The HTTP API on an ephemeral port, in front of a {@link FakeCluster}. */
 final class ApiFixture implements AutoCloseable {
   final FakeCluster cluster = new FakeCluster();
   final MeterRegistry meterRegistry = new SimpleMeterRegistry();
+  final AtomicReference<Membership> savedMembership =
+      new AtomicReference<>(Membership.getDefaultInstance());
   final ClusterConfig config;
   private final ServerSecurity security;
   private final HttpApi api;
@@ -65,7 +69,8 @@ final class ApiFixture implements AutoCloseable {
             change ->
                 CompletableFuture.completedFuture(
                         InitialMembership.createProposal(config.nodes(), 1))
-                    .thenApply(change),
+                    .thenApply(change)
+                    .thenApply(changed -> savedMembership.updateAndGet(_ -> changed)),
             () -> CompletableFuture.completedFuture(cluster.lostShards),
             cluster,
             context -> context.request().toWebSocket(),

@@ -68,6 +68,8 @@ class AuthorizationTest {
       GET /v1/cluster observer viewer operator
       PUT /v1/cluster/nodes/{name} operator
       POST /v1/cluster/nodes/{name}/drain operator
+      POST /v1/cluster/regions/{name}/evacuate operator
+      POST /v1/cluster/regions/{name}/restore operator
       POST /v1/cluster/nodes/{name}/remove operator
       GET /metrics metrics observer viewer operator
       GET /v1/worker worker

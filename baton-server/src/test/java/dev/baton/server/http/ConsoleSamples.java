@@ -2,18 +2,24 @@ package dev.baton.server.http;
 
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.CallCounters;
+import dev.baton.protocol.LeaderLimit;
 import dev.baton.protocol.MemberState;
+import dev.baton.protocol.ServerLoad;
 import dev.baton.protocol.ShardSummary;
+import dev.baton.protocol.StageDelay;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskType;
 import dev.baton.protocol.TaskTypeCount;
+import dev.baton.server.cluster.ClusterLoad;
+import dev.baton.server.cluster.ClusterLoad.NodeLoad;
 import dev.baton.server.cluster.ClusterStatus;
 import dev.baton.server.cluster.ClusterStatus.NodeInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 
 /** The states of {@link FakeCluster} that need an operator. */
 final class ConsoleSamples {
@@ -61,6 +67,32 @@ final class ConsoleSamples {
         createNode("c", 2, Map.of()));
   }
 
+  /** Server a1 is slow, region b is evacuated, and server c1 is overloaded. */
+  static ClusterStatus createLoadedStatus() {
+    ClusterStatus base = createHealthyStatus();
+    ServerLoad load =
+        ServerLoad.newBuilder()
+            .setCpuUsedMillicores(6_400)
+            .setCpuAvailableMillicores(8_000)
+            .setCallsPerSecond(10_000)
+            .setShardThreads(StageDelay.newBuilder().setMeanMillis(140))
+            .build();
+    LeaderLimit limit =
+        LeaderLimit.newBuilder().setMaxLeaderCount(2).setCause("its <i>disk</i> is slow").build();
+    return new ClusterStatus(
+        base.observerName(),
+        base.nodes(),
+        base.shards(),
+        base.workers(),
+        base.membership().toBuilder().setEvacuatedRegion("b").build(),
+        new ClusterLoad(
+            OptionalDouble.of(0.96),
+            Map.of(
+                "a1", new NodeLoad("a1", load, limit, null),
+                "b1", new NodeLoad("b1", load, null, null),
+                "c1", new NodeLoad("c1", load, null, "its heap is 91% full"))));
+  }
+
   private static TaskTypeCount createTypeCount(String name, int version, int taskCount) {
     return TaskTypeCount.newBuilder()
         .setType(TaskType.newBuilder().setName(name).setVersion(version))
@@ -71,7 +103,12 @@ final class ConsoleSamples {
   private static ClusterStatus createStatus(NodeInfo... nodes) {
     ClusterStatus base = Samples.createStatusWithoutRegionC();
     return new ClusterStatus(
-        base.observerName(), List.of(nodes), base.shards(), base.workers(), base.membership());
+        base.observerName(),
+        List.of(nodes),
+        base.shards(),
+        base.workers(),
+        base.membership(),
+        base.load());
   }
 
   private static NodeInfo createNode(

@@ -195,6 +195,35 @@ class ConsoleTest {
   }
 
   @Test
+  void showsWhatLimitsTheCluster() throws Exception {
+    api.cluster.statusSource = ConsoleSamples::createLoadedStatus;
+    browser.openPage(api.resolvePath("/"));
+
+    browser.waitForElements(".card .badge", "degraded", "evacuated", "degraded");
+    browser.waitForText(
+        "Load: 96% of two regions' CPU",
+        "Limited by server c1: its heap is 91% full.",
+        "Server a1 is slow and leads at most 2 shards: its <i>disk</i> is slow.",
+        "The load needs 96% of two regions' CPU.",
+        "The leaders of region b are evacuated.",
+        "shard threads: 140 ms");
+    browser.waitForElements(".card button", "Restore leaders");
+    browser.saveScreenshot("overview-loaded");
+  }
+
+  @Test
+  void evacuatesTheLeadersOfARegion() {
+    api.cluster.statusSource = ConsoleSamples::createHealthyStatus;
+    browser.openPage(api.resolvePath("/"));
+
+    browser.clickLabel("Evacuate leaders");
+    browser.typeText("dialog [name=reason]", "maintenance" + Keys.ENTER);
+
+    browser.waitUntil(
+        () -> assertThat(api.savedMembership.get().getEvacuatedRegion()).isEqualTo("a"));
+  }
+
+  @Test
   void showsWhatNeedsAnOperator() throws Exception {
     api.cluster.statusSource = ConsoleSamples::createDegradedStatus;
     api.cluster.summaryFields = ConsoleSamples.createSummaryWithHaltedTasks();

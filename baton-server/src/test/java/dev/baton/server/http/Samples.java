@@ -10,6 +10,7 @@ import dev.baton.protocol.Membership;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskType;
+import dev.baton.server.cluster.ClusterLoad;
 import dev.baton.server.cluster.ClusterStatus;
 import dev.baton.server.cluster.ClusterStatus.NodeInfo;
 import dev.baton.server.cluster.ClusterStatus.ShardInfo;
@@ -77,7 +78,8 @@ final class Samples {
         List.of(new ShardInfo(0, "a1", 2, List.of("a1", "b1", "c1"))),
         List.of(
             new WorkerInfo("<i>worker</i>", "b", List.of(type), List.of("a1", "b1"), "0.2.0", 4)),
-        Membership.getDefaultInstance());
+        Membership.getDefaultInstance(),
+        ClusterLoad.UNKNOWN);
   }
 
   private static EffectSummary createEffect(String taskId, int index) {

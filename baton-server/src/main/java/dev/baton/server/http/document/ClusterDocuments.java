@@ -4,6 +4,8 @@ import dev.baton.protocol.CallCounters;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.TaskType;
+import dev.baton.server.cluster.ClusterLoad;
+import dev.baton.server.cluster.ClusterLoad.NodeLoad;
 import dev.baton.server.cluster.ClusterStatus;
 import dev.baton.server.cluster.ClusterStatus.NodeInfo;
 import dev.baton.server.cluster.ClusterStatus.ShardInfo;
@@ -12,6 +14,7 @@ import dev.baton.server.membership.MovePlanner;
 import dev.baton.server.membership.Placement;
 import java.io.IOException;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes, shards and workers of the cluster. */
 public final class ClusterDocuments {
@@ -21,15 +24,62 @@ public final class ClusterDocuments {
       throws IOException {
     json.writeStringField("cluster_name", clusterName);
     json.writeStringField("observer", status.observerName());
-    json.writeObjects("nodes", status.nodes(), ClusterDocuments::writeNode);
+    json.writeObjects(
+        "nodes",
+        status.nodes(),
+        (output, node) -> writeNode(output, node, status.load().nodes().get(node.name())));
     json.writeObjects("shards", status.shards(), ClusterDocuments::writeShard);
     json.writeObjects("workers", status.workers(), ClusterDocuments::writeWorker);
     writeMembership(json, status.membership());
+    writeClusterLoad(json, status.load());
+  }
+
+  private static void writeClusterLoad(JsonOutput json, ClusterLoad load) throws IOException {
+    json.writeObjectFieldStart("load");
+    if (load.twoRegionUtilization().isPresent()) {
+      json.writeNumberField(
+          "two_region_percent", toPercent(load.twoRegionUtilization().getAsDouble()));
+    }
+    NodeLoad limitingNode = load.findLimitingNode().orElse(null);
+    if (limitingNode != null) {
+      json.writeStringField("limiting_node", limitingNode.name());
+      json.writeStringField("limiting_cause", limitingNode.describeLimit());
+    }
+    json.writeScalars("warnings", load.listWarnings());
+    json.writeEndObject();
+  }
+
+  private static void writeNodeLoad(JsonOutput json, NodeLoad node) throws IOException {
+    json.writeObjectFieldStart("load");
+    json.writeNumberField("cpu_percent", toPercent(node.getCpuUtilization()));
+    json.writeNumberField("available_millicores", node.load().getCpuAvailableMillicores());
+    json.writeNumberField("calls_per_second", node.load().getCallsPerSecond());
+    json.writeNumberField("capacity_calls_per_second", node.load().getCapacityCallsPerSecond());
+    json.writeObjectFieldStart("delays_ms");
+    for (var delay : node.listDelays().entrySet()) {
+      json.writeNumberField(delay.getKey(), delay.getValue().getMeanMillis());
+    }
+    json.writeEndObject();
+    if (node.leaderLimit() != null) {
+      json.writeNumberField("leader_limit", node.leaderLimit().getMaxLeaderCount());
+      json.writeStringField("slow_cause", node.leaderLimit().getCause());
+    }
+    if (node.overloadCause() != null) {
+      json.writeStringField("overload_cause", node.overloadCause());
+    }
+    json.writeEndObject();
+  }
+
+  private static long toPercent(double fraction) {
+    return Math.round(100 * fraction);
   }
 
   private static void writeMembership(JsonOutput json, Membership membership) throws IOException {
     json.writeStringField("cluster_id", new Placement(membership).getClusterId());
     json.writeNumberField("membership_version", membership.getVersion());
+    if (!membership.getEvacuatedRegion().isEmpty()) {
+      json.writeStringField("evacuated_region", membership.getEvacuatedRegion());
+    }
     json.writeBooleanField("rebalancing", MovePlanner.isRebalancing(membership));
     json.writeObjects(
         "moves",
@@ -42,7 +92,8 @@ public final class ClusterDocuments {
         });
   }
 
-  private static void writeNode(JsonOutput json, NodeInfo node) throws IOException {
+  private static void writeNode(JsonOutput json, NodeInfo node, @Nullable NodeLoad load)
+      throws IOException {
     json.writeStringField("name", node.name());
     json.writeStringField("region", node.region());
     json.writeStringField("address", node.address());
@@ -67,6 +118,9 @@ public final class ClusterDocuments {
     }
     if (node.reachable()) {
       writeCallCounters(json, node.callCounters());
+    }
+    if (load != null) {
+      writeNodeLoad(json, load);
     }
   }
 

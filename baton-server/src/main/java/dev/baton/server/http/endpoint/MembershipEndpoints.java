@@ -18,11 +18,12 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The requests that add, drain and remove servers. Replicas move in the background. */
+/** The requests that change the servers or evacuate a region. Shards move in the background. */
 public final class MembershipEndpoints {
   private static final Logger logger = LoggerFactory.getLogger(MembershipEndpoints.class);
 
@@ -39,21 +40,35 @@ public final class MembershipEndpoints {
     JsonBody body = request.parseFields(List.of("region", "address", "reason"));
     NodeConfig node = parseNode(request.getPathParameter("name"), body);
     return submitChange(
-        "add", request, body, current -> MembershipChanges.addNode(current, node, allowsNewRegion));
+        "add node",
+        request,
+        body,
+        current -> MembershipChanges.addNode(current, node, allowsNewRegion));
   }
 
   public Future<ApiResponse> drainNode(ApiRequest request) {
-    String name = request.getPathParameter("name");
-    JsonBody body = request.parseFields(List.of("reason"));
-    return submitChange(
-        "drain", request, body, current -> MembershipChanges.drainNode(current, name));
+    return submitNamedChange("drain node", request, MembershipChanges::drainNode);
   }
 
   public Future<ApiResponse> removeNode(ApiRequest request) {
+    return submitNamedChange("remove node", request, MembershipChanges::removeNode);
+  }
+
+  public Future<ApiResponse> evacuateLeaders(ApiRequest request) {
+    return submitNamedChange(
+        "evacuate the leaders of region", request, MembershipChanges::evacuateLeaders);
+  }
+
+  public Future<ApiResponse> restoreLeaders(ApiRequest request) {
+    return submitNamedChange(
+        "restore the leaders of region", request, MembershipChanges::restoreLeaders);
+  }
+
+  private Future<ApiResponse> submitNamedChange(
+      String action, ApiRequest request, BiFunction<Membership, String, Membership> change) {
     String name = request.getPathParameter("name");
     JsonBody body = request.parseFields(List.of("reason"));
-    return submitChange(
-        "remove", request, body, current -> MembershipChanges.removeNode(current, name));
+    return submitChange(action, request, body, current -> change.apply(current, name));
   }
 
   private static NodeConfig parseNode(String name, JsonBody body) {
@@ -69,8 +84,7 @@ public final class MembershipEndpoints {
       String action, ApiRequest request, JsonBody body, UnaryOperator<Membership> change) {
     String name = request.getPathParameter("name");
     Attribution attribution = request.createAttribution(body.getText("reason"));
-    logger.info(
-        "Request to {} node={}: {}", action, name, TextFormat.shortDebugString(attribution));
+    logger.info("Request to {}={}: {}", action, name, TextFormat.shortDebugString(attribution));
     CompletableFuture<Membership> saved =
         updater.updateMembership(
             current ->

@@ -17,15 +17,19 @@ export function renderClusterNotices(cluster) {
     cluster.workers.length === 0 && "No worker is connected, so no task can make progress.",
     ...cluster.nodes.flatMap(describeExpiringCertificates),
   ];
-  const warnings = cluster.nodes
-    .filter((node) => node.incomplete_replica_count > 0)
-    .map(
-      (node) =>
-        `Server ${node.name} is still copying the histories of ${node.incomplete_replica_count} shards.`,
-    );
+  const warnings = [
+    ...cluster.nodes
+      .filter((node) => node.incomplete_replica_count > 0)
+      .map(
+        (node) =>
+          `Server ${node.name} is still copying the histories of ${node.incomplete_replica_count} shards.`,
+      ),
+    ...cluster.load.warnings.map((clause) => `${clause[0].toUpperCase()}${clause.slice(1)}.`),
+    cluster.evacuated_region && `The leaders of region ${cluster.evacuated_region} are evacuated.`,
+  ];
   return [
     failures.filter(Boolean).map((text) => createNotice("failure", text)),
-    warnings.map((text) => createNotice("warning", text)),
+    warnings.filter(Boolean).map((text) => createNotice("warning", text)),
   ];
 }
 

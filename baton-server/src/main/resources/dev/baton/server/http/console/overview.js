@@ -93,28 +93,59 @@ function computeRates(previousNodes, nodes) {
 function renderRegions(cluster) {
   const regions = [...Map.groupBy(cluster.nodes, (node) => node.region)];
   const cards = regions.map(([name, nodes]) => renderRegion(name, nodes, cluster));
-  return createElement("div", { className: "cards" }, cards);
+  return createElement("div", { className: "cards" }, cards, renderLoad(cluster.load));
+}
+
+function renderLoad(load) {
+  const hasPercent = load.two_region_percent !== undefined;
+  return (
+    load.limiting_node &&
+    createElement(
+      "section",
+      { className: "card" },
+      createElement("h3", {}, hasPercent ? `Load: ${load.two_region_percent}% of two regions' CPU` : "Load"),
+      `Limited by server ${load.limiting_node}: ${load.limiting_cause}.`,
+    )
+  );
 }
 
 function renderRegion(name, nodes, cluster) {
   const readyCount = nodes.filter((node) => node.ready).length;
   const leaderCount = sumBy(nodes, (node) => node.leader_count);
   const workerCount = cluster.workers.filter((worker) => worker.region === name).length;
+  const isEvacuated = cluster.evacuated_region === name;
   return createElement(
     "section",
     { className: "card" },
-    createElement("h3", {}, `Region ${name} `, createBadge(getRegionState(nodes))),
+    createElement("h3", {}, `Region ${name} `, createBadge(getRegionState(nodes, isEvacuated))),
     `Servers ready: ${readyCount}/${nodes.length} · Leaders: ${leaderCount} · Workers: ${workerCount}`,
+    isPermitted("evacuateLeaders") &&
+      (isEvacuated || !cluster.evacuated_region) &&
+      createElement("p", {}, createEvacuationButton(name, isEvacuated)),
   );
 }
 
-function getRegionState(nodes) {
+function createEvacuationButton(name, isEvacuated) {
+  const action = isEvacuated ? "Restore" : "Evacuate";
+  const description = isEvacuated
+    ? "Its shards return one after the other."
+    : "The other regions lead its shards and make its calls. It keeps its replicas.";
+  const submit = (values) => postJson(encodePath`v1/cluster/regions/${name}/${action.toLowerCase()}`, values);
+  return createButton(`${action} leaders`, () =>
+    openActionDialog({ title: `${action} the leaders of region ${name}`, description, submit }),
+  );
+}
+
+function getRegionState(nodes, isEvacuated) {
   if (nodes.every((node) => !node.reachable)) {
     return "unreachable";
   }
   const isHealthy = (node) =>
-    node.ready && node.unreachable_providers.length === 0 && !node.incomplete_replica_count;
-  return nodes.every(isHealthy) ? "healthy" : "degraded";
+    getNodeState(node) === "ready" && node.unreachable_providers.length === 0 && !node.incomplete_replica_count;
+  if (!nodes.every(isHealthy)) {
+    return "degraded";
+  }
+  return isEvacuated ? "evacuated" : "healthy";
 }
 
 function getNodeState(node) {
@@ -124,7 +155,20 @@ function getNodeState(node) {
   if (node.draining) {
     return "draining";
   }
-  return node.ready ? "ready" : "not_ready";
+  if (!node.ready) {
+    return "not_ready";
+  }
+  if (node.load?.slow_cause) {
+    return "slow";
+  }
+  return node.load?.overload_cause ? "overloaded" : "ready";
+}
+
+function formatLongestDelay(delaysMillis) {
+  const [stage, millis] = Object.entries(delaysMillis).reduce((longest, entry) =>
+    entry[1] > longest[1] ? entry : longest,
+  );
+  return millis > 0 && `${stage.replace("_", " ")}: ${formatCount(millis)} ms`;
 }
 
 function renderProviders(listing) {
@@ -185,6 +229,8 @@ function renderServers(cluster) {
         .get(node.name)
         ?.map((shard) => shard.index)
         .join(", "),
+    CPU: (node) => node.load && `${node.load.cpu_percent}%`,
+    "Longest delay": (node) => node.load && formatLongestDelay(node.load.delays_ms),
     "Open calls": (node) => node.calls && formatCount(node.calls.open_count),
     "Unreachable providers": (node) => node.unreachable_providers.join(", "),
   };

@@ -1,0 +1,214 @@
+package dev.baton.server.cluster;
+
+import static dev.baton.server.cluster.ServerState.RECENT;
+import static dev.baton.server.cluster.ServerState.STANDING;
+
+import dev.baton.protocol.ServerLoad;
+import dev.baton.protocol.StageDelay;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A reason why one server serves its shards worse than its peers would. What the peers suffer too
+ * is no bottleneck, because no handover relieves it. See journal/placement.md.
+ *
+ * @param cause a clause about the server, for operators
+ * @param weight from 0 to 1: how strong the evidence of one moment is
+ * @param isCurrent false if only the means still show a delay that has ended
+ * @param leaderCount the number of shards that the server should keep
+ * @param successorUtilization the CPU utilization up to which a peer would serve a shard better
+ */
+record Bottleneck(
+    Kind kind,
+    String cause,
+    double weight,
+    boolean isCurrent,
+    int leaderCount,
+    double successorUtilization) {
+  enum Kind {
+    /** The server is saturated, and its peers have more capacity for each of their shards. */
+    CPU,
+    /** Threads, disk, links or workers delay its calls. */
+    DELAY,
+    /** Unlike the other delays, this one cannot be caused by the server's load. */
+    PROVIDER_PATH
+  }
+
+  /** Up to this CPU utilization, queues are short and servers count as equal. */
+  static final double RELAXED_UTILIZATION = 0.8;
+
+  static final double SATURATED_UTILIZATION = 0.9;
+
+  /** A region may be a continent away from a provider. */
+  static final int MAX_USUAL_PATH_MILLIS = 500;
+
+  private static final int MIN_EXCESSIVE_MILLIS = 200;
+  private static final int MIN_CURRENT_MILLIS = 100;
+
+  /** From this delay on, evidence has its full weight, and the server gives up all shards. */
+  private static final int SEVERE_MILLIS = 500;
+
+  /**
+   * A worker keeps its tasks through a pause of 2 s, and a handover would make others load them.
+   */
+  private static final double WORKER_WEIGHT = 0.25;
+
+  /** Compilers and compactions saturate a CPU without delaying a call. */
+  private static final int MIN_SATURATED_MILLIS = 30;
+
+  /** Equal machines differ by up to this much, because their clients differ. */
+  private static final double MIN_UTILIZATION_GAP = 0.15;
+
+  private static final double FULL_WEIGHT_UTILIZATION_GAP = 0.5;
+
+  /** A backlog counts as load that must be worked off in this time. */
+  private static final double BACKLOG_HORIZON_MILLIS = 2_000;
+
+  /** Returns the strongest bottleneck of {@code server}. */
+  static Optional<Bottleneck> findBottleneck(ServerState server, List<ServerState> peers) {
+    List<ServerState> receivers =
+        peers.stream().filter(peer -> peer.acceptsLeaderCount(peer.getLeaderCount() + 1)).toList();
+    if (receivers.isEmpty()) {
+      return Optional.empty();
+    }
+    return List.of(
+            findSlowPath(server, peers),
+            findDelay(server, computeMedianDelayMillis(receivers)),
+            findSaturation(server, receivers))
+        .stream()
+        .flatMap(Optional::stream)
+        .max(Comparator.comparingDouble(Bottleneck::weight));
+  }
+
+  /** Of two servers, it returns the slower one's. */
+  static long computeMedianDelayMillis(List<ServerState> servers) {
+    long[] delaysMillis =
+        servers.stream()
+            .mapToLong(server -> server.computeCallDelayMillis(RECENT))
+            .sorted()
+            .toArray();
+    return delaysMillis.length == 0 ? 0 : delaysMillis[delaysMillis.length / 2];
+  }
+
+  /** One peer with a fast path proves that a provider is not slow for everybody. */
+  static Optional<Bottleneck> findSlowPath(ServerState server, List<ServerState> peers) {
+    for (Map.Entry<String, Integer> path :
+        server.getLoad().getProviderRoundTripMillisMap().entrySet()) {
+      int millis = path.getValue();
+      if (millis > MAX_USUAL_PATH_MILLIS
+          && peers.stream()
+              .map(peer -> peer.getLoad().getProviderRoundTripMillisMap().get(path.getKey()))
+              .anyMatch(peerMillis -> peerMillis != null && isExcessive(millis, peerMillis))) {
+        String cause = "its round trip to provider %s takes %d ms".formatted(path.getKey(), millis);
+        return Optional.of(
+            new Bottleneck(
+                Kind.PROVIDER_PATH, cause, 1, true, 0, computeSuccessorUtilization(millis)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<Bottleneck> findDelay(ServerState server, long peerMillis) {
+    ServerLoad load = server.getLoad();
+    long threadMillis = server.computeThreadDelayMillis(RECENT);
+    long commitMillis = server.computeCommitDelayMillis(RECENT);
+    long diskMillis = RECENT.applyAsInt(load.getDisk());
+    long workerMillis = RECENT.applyAsInt(load.getWorkers());
+    long millis = server.computeCallDelayMillis(RECENT);
+    if (server.getUtilization() >= SATURATED_UTILIZATION) {
+      // Only the part that the saturation does not explain. A commit passes each thread twice.
+      millis = Math.max(diskMillis, commitMillis) - 2 * threadMillis;
+      workerMillis = 0;
+    }
+    if (!isExcessive(millis, peerMillis)) {
+      return Optional.empty();
+    }
+    boolean isDueToWorkers = 3 * workerMillis > 2 * millis;
+    String stage;
+    if (isDueToWorkers) {
+      stage = "workers";
+    } else if (2 * Math.max(threadMillis, diskMillis) < commitMillis) {
+      stage = "links to other regions";
+    } else {
+      stage = threadMillis > diskMillis ? "threads" : "log writes";
+    }
+    double severity = Math.min(1, (double) millis / SEVERE_MILLIS);
+    return Optional.of(
+        new Bottleneck(
+            Kind.DELAY,
+            "its %s delay calls by %d ms, against %d ms in other regions"
+                .formatted(stage, millis, peerMillis),
+            severity * severity * (isDueToWorkers ? WORKER_WEIGHT : 1),
+            server.computeCallDelayMillis(STANDING) >= MIN_CURRENT_MILLIS,
+            millis >= SEVERE_MILLIS ? 0 : server.getLeaderCount() / 2,
+            computeSuccessorUtilization(millis)));
+  }
+
+  private static Optional<Bottleneck> findSaturation(ServerState server, List<ServerState> peers) {
+    long millis = server.computeCallDelayMillis(RECENT);
+    if (server.getUtilization() < SATURATED_UTILIZATION || millis < MIN_SATURATED_MILLIS) {
+      return Optional.empty();
+    }
+    // The region with the most clients is the first to have a backlog in an overload. But it then
+    // uses as much CPU as its peers, and they are busy too by the time that the backlog is long.
+    double peerMillicores =
+        peers.stream().mapToInt(peer -> peer.getLoad().getCpuUsedMillicores()).average().orElse(0);
+    long backlogMillis = server.computeThreadDelayMillis(RECENT);
+    boolean isBacklogGrowing =
+        server.computeThreadDelayMillis(STANDING)
+            >= server.computeThreadDelayMillis(StageDelay::getMeanMillis);
+    boolean isStarved =
+        server.getLoad().getCpuUsedMillicores() < RELAXED_UTILIZATION * peerMillicores
+            || (backlogMillis >= SEVERE_MILLIS
+                && isBacklogGrowing
+                && projectMeanUtilization(peers, 0) < RELAXED_UTILIZATION);
+    double backlogFactor = isStarved ? 1 + Math.min(1, backlogMillis / BACKLOG_HORIZON_MILLIS) : 1;
+    int count = server.getLeaderCount();
+    double utilization = backlogFactor * server.projectUtilization(count);
+    // Each peer can get only whole shards.
+    double gap = utilization - projectMeanUtilization(peers, 1);
+    if (gap < MIN_UTILIZATION_GAP) {
+      return Optional.empty();
+    }
+    int keptCount =
+        IntStream.iterate(count - 1, kept -> kept > 0, kept -> kept - 1)
+            .filter(
+                kept ->
+                    backlogFactor * server.projectUtilization(kept)
+                        <= Math.max(
+                            RELAXED_UTILIZATION,
+                            projectMeanUtilization(
+                                peers, Math.ceilDiv(count - kept + 1, peers.size()))))
+            .findFirst()
+            .orElse(0);
+    return Optional.of(
+        new Bottleneck(
+            Kind.CPU,
+            "it needs %.0f%% of its CPU, against %.0f%% in other regions"
+                .formatted(100 * utilization, 100 * projectMeanUtilization(peers, 0)),
+            Math.min(1, Math.pow(gap / FULL_WEIGHT_UTILIZATION_GAP, 3)),
+            server.computeCallDelayMillis(STANDING) > 0,
+            keptCount,
+            utilization - MIN_UTILIZATION_GAP));
+  }
+
+  static double projectMeanUtilization(List<ServerState> servers, int extraLeaderCount) {
+    return servers.stream()
+        .mapToDouble(
+            server -> server.projectUtilization(server.getLeaderCount() + extraLeaderCount))
+        .average()
+        .orElse(0);
+  }
+
+  private static boolean isExcessive(long millis, long peerMillis) {
+    return millis > Math.max(MIN_EXCESSIVE_MILLIS, 2 * peerMillis + 100);
+  }
+
+  /** An overloaded successor refuses starts, which is the lesser harm only for a long delay. */
+  private static double computeSuccessorUtilization(long delayMillis) {
+    return SATURATED_UTILIZATION + 0.3 * Math.min(1, delayMillis / 1_000.0);
+  }
+}

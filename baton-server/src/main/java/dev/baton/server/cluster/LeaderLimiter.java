@@ -1,0 +1,173 @@
+package dev.baton.server.cluster;
+
+import static dev.baton.server.cluster.ServerState.RECENT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.baton.protocol.LeaderLimit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how many shards one server can lead, as TCP sizes its congestion window: the limit drops
+ * when a {@link Bottleneck} lasts, and rises in steps while calls are prompt. It does no I/O.
+ */
+final class LeaderLimiter {
+  /** The time, multiplied by the bottleneck's weight, after which the limit drops. */
+  private static final long EVIDENCE_NANOS = MILLISECONDS.toNanos(600);
+
+  /** Evidence fades at this fraction of the time, so that a recurring delay adds up. */
+  private static final double EVIDENCE_DECAY_RATE = 0.25;
+
+  /** One observation after a pause of this process is no proof of a lasting delay. */
+  private static final long MAX_OBSERVATION_NANOS = MILLISECONDS.toNanos(250);
+
+  /** For this long after a change of the leader count, task loads and backlogs explain a delay. */
+  private static final long SETTLING_NANOS = SECONDS.toNanos(2);
+
+  private static final int MAX_PROMPT_EXCESS_MILLIS = 100;
+  private static final long FIRST_RISE_DELAY_NANOS = SECONDS.toNanos(2);
+  private static final long RISE_INTERVAL_NANOS = MILLISECONDS.toNanos(600);
+
+  /** After a relapse, each step lasts long enough for a queue to show. */
+  private static final long CAUTIOUS_RISE_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+  private static final long MAX_BACKOFF_NANOS = MINUTES.toNanos(10);
+
+  /** A bottleneck that comes this long after the end of the limit is a new one. */
+  private static final long RELAPSE_WINDOW_NANOS = SECONDS.toNanos(30);
+
+  /** Less than the gap that lowers the limit, so that the two never alternate. */
+  private static final double MAX_RISE_UTILIZATION_GAP = 0.03;
+
+  private @Nullable Bottleneck bottleneck;
+  private int limit;
+
+  /** The leader count at which the limit last dropped. */
+  private int failedCount;
+
+  private int relapseCount;
+  private boolean hasRisen;
+  private int lastLeaderCount;
+  private double evidenceNanos;
+  private long updatedAtNanos;
+  private long settledAtNanos;
+  private long nextRiseNanos;
+  private long relapseDeadlineNanos;
+
+  LeaderLimiter(long nowNanos) {
+    updatedAtNanos = nowNanos;
+    settledAtNanos = nowNanos;
+    relapseDeadlineNanos = nowNanos;
+  }
+
+  /** Returns the number of shards by which a server's leader count changes at a time. */
+  static int computeStepSize(ServerState server) {
+    return Math.max(1, Math.ceilDiv(server.preferredCount(), 8));
+  }
+
+  @Nullable LeaderLimit findLimit() {
+    return bottleneck == null
+        ? null
+        : LeaderLimit.newBuilder().setMaxLeaderCount(limit).setCause(bottleneck.cause()).build();
+  }
+
+  /** Returns the reason for the limit, or null if there is no limit. */
+  @Nullable Bottleneck findBottleneck() {
+    return bottleneck;
+  }
+
+  void updateLimit(ServerState server, List<ServerState> peers, long nowNanos) {
+    long elapsedNanos = Math.min(nowNanos - updatedAtNanos, MAX_OBSERVATION_NANOS);
+    updatedAtNanos = nowNanos;
+    int leaderCount = server.getLeaderCount();
+    if (leaderCount != lastLeaderCount) {
+      settledAtNanos = nowNanos + SETTLING_NANOS;
+      lastLeaderCount = leaderCount;
+    }
+    Bottleneck found =
+        leaderCount == 0 ? null : Bottleneck.findBottleneck(server, peers).orElse(null);
+    double weight = found == null ? -EVIDENCE_DECAY_RATE : found.weight();
+    evidenceNanos = Math.clamp(evidenceNanos + weight * elapsedNanos, 0, (double) EVIDENCE_NANOS);
+    if (found != null
+        && found.isCurrent()
+        && evidenceNanos >= EVIDENCE_NANOS
+        && (nowNanos - settledAtNanos >= 0 || found.kind() == Bottleneck.Kind.PROVIDER_PATH)) {
+      lowerLimit(found, leaderCount, nowNanos);
+    } else if (bottleneck != null) {
+      if (found != null || !isPrompt(server, peers)) {
+        nextRiseNanos = Math.max(nextRiseNanos - nowNanos, FIRST_RISE_DELAY_NANOS) + nowNanos;
+      } else {
+        // Shards that no peer could take are no longer a burden.
+        limit = Math.max(limit, bottleneck.kind() == Bottleneck.Kind.CPU ? 0 : leaderCount);
+        if (nowNanos - nextRiseNanos >= 0) {
+          raiseLimit(bottleneck, server, peers, nowNanos);
+        }
+      }
+    }
+  }
+
+  private void lowerLimit(Bottleneck found, int leaderCount, long nowNanos) {
+    boolean isRelapse = bottleneck == null ? nowNanos - relapseDeadlineNanos < 0 : hasRisen;
+    if (isRelapse) {
+      relapseCount++;
+    } else if (bottleneck == null) {
+      relapseCount = 0;
+    }
+    // After a rise, the server was prompt with slightly fewer shards.
+    limit =
+        isRelapse && found.kind() == Bottleneck.Kind.DELAY
+            ? leaderCount * 3 / 4
+            : found.leaderCount();
+    bottleneck = found;
+    failedCount = leaderCount;
+    hasRisen = false;
+    evidenceNanos = 0;
+    nextRiseNanos = nowNanos + Math.max(FIRST_RISE_DELAY_NANOS, computeRiseIntervalNanos(1));
+  }
+
+  private void raiseLimit(
+      Bottleneck cause, ServerState server, List<ServerState> peers, long nowNanos) {
+    int stepSize = computeStepSize(server);
+    double maxUtilization =
+        Math.max(
+            Bottleneck.RELAXED_UTILIZATION,
+            Bottleneck.projectMeanUtilization(peers, 0) + MAX_RISE_UTILIZATION_GAP);
+    if (cause.kind() == Bottleneck.Kind.CPU
+        && server.projectUtilization(limit + stepSize) > maxUtilization) {
+      nextRiseNanos = nowNanos + FIRST_RISE_DELAY_NANOS;
+      return;
+    }
+    limit += stepSize;
+    hasRisen = true;
+    nextRiseNanos = nowNanos + computeRiseIntervalNanos(stepSize);
+    if (limit > Math.max(failedCount, server.preferredCount())) {
+      bottleneck = null;
+      relapseDeadlineNanos = nowNanos + RELAPSE_WINDOW_NANOS;
+    }
+  }
+
+  /** Each relapse doubles the wait before the server tries the failed count again. */
+  private long computeRiseIntervalNanos(int stepSize) {
+    if (relapseCount == 0) {
+      return RISE_INTERVAL_NANOS;
+    }
+    boolean reachesFailedCount = limit < failedCount && limit + stepSize >= failedCount;
+    return reachesFailedCount
+        ? Math.min(MAX_BACKOFF_NANOS, CAUTIOUS_RISE_INTERVAL_NANOS << Math.min(relapseCount, 10))
+        : CAUTIOUS_RISE_INTERVAL_NANOS;
+  }
+
+  /** A server without shards has no commits, so its replicas' lag shows the state of its links. */
+  private static boolean isPrompt(ServerState server, List<ServerState> peers) {
+    long delayMillis =
+        Math.max(
+            server.computeCallDelayMillis(RECENT),
+            server.getLeaderCount() == 0
+                ? RECENT.applyAsInt(server.getLoad().getReplication())
+                : 0);
+    return delayMillis <= Bottleneck.computeMedianDelayMillis(peers) + MAX_PROMPT_EXCESS_MILLIS
+        && Bottleneck.findSlowPath(server, peers).isEmpty();
+  }
+}

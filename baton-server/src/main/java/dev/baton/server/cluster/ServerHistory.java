@@ -1,0 +1,75 @@
+package dev.baton.server.cluster;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.baton.protocol.Hello;
+import dev.baton.protocol.TaskType;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What one server remembers of another's statuses, or of its own. */
+final class ServerHistory {
+  /** Applies from the second failure on, and doubles with each further one. */
+  private static final long FLAPPING_HOLD_DOWN_NANOS = SECONDS.toNanos(20);
+
+  private static final int MAX_FAILURE_COUNT = 4;
+  private static final long FAILURE_RESET_NANOS = MINUTES.toNanos(2);
+
+  private boolean canLead;
+  private int failureCount;
+  private int leaderCount;
+  private long healthChangedAtNanos;
+  private long changedAtNanos;
+  private List<Hello> workers = List.of();
+  private Set<TaskType> taskTypes = Set.of();
+
+  ServerHistory(long nowNanos) {
+    healthChangedAtNanos = nowNanos;
+    changedAtNanos = nowNanos;
+  }
+
+  void recordState(ServerState server, long nowNanos) {
+    if (server.canLead() != canLead) {
+      if (canLead) {
+        boolean isFirstFailure = nowNanos - healthChangedAtNanos >= FAILURE_RESET_NANOS;
+        failureCount = isFirstFailure ? 1 : Math.min(failureCount + 1, MAX_FAILURE_COUNT);
+      }
+      canLead = !canLead;
+      healthChangedAtNanos = nowNanos;
+      changedAtNanos = nowNanos;
+    }
+    if (server.getLeaderCount() != leaderCount) {
+      leaderCount = server.getLeaderCount();
+      changedAtNanos = nowNanos;
+    }
+    if (!server.status().getWorkersList().equals(workers)) {
+      workers = server.status().getWorkersList();
+      taskTypes =
+          workers.stream()
+              .flatMap(worker -> worker.getTaskTypesList().stream())
+              .collect(Collectors.toSet());
+    }
+  }
+
+  /** Returns whether the server has failed repeatedly, and has not been up for long since. */
+  boolean isFlapping(long nowNanos) {
+    return failureCount > 1
+        && nowNanos - healthChangedAtNanos < FLAPPING_HOLD_DOWN_NANOS << (failureCount - 2);
+  }
+
+  boolean hasFailedSince(long sinceNanos) {
+    return !canLead && failureCount > 0 && healthChangedAtNanos - sinceNanos > 0;
+  }
+
+  /** Returns whether the server's leader count or its ability to lead has changed. */
+  boolean hasChangedSince(long sinceNanos) {
+    return changedAtNanos - sinceNanos > 0;
+  }
+
+  /** Returns the task types for which the server has a worker. */
+  Set<TaskType> getTaskTypes() {
+    return taskTypes;
+  }
+}
