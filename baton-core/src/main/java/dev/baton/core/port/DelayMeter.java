@@ -55,7 +55,12 @@ public final class DelayMeter {
    */
   public synchronized long getDelayMillis(long nowNanos) {
     long pendingNanos = pending.isEmpty() ? 0 : nowNanos - pending.element().startNanos();
-    boolean isSampleRecent = nowNanos - lastReplyNanos <= maxSampleAgeNanos;
-    return NANOSECONDS.toMillis(Math.max(pendingNanos, isSampleRecent ? usualDurationNanos : 0));
+    return Math.max(NANOSECONDS.toMillis(pendingNanos), getAnsweredDelayMillis(nowNanos));
+  }
+
+  /** Returns the shorter duration of the last two answered requests, or 0 if they are old. */
+  public synchronized long getAnsweredDelayMillis(long nowNanos) {
+    boolean isRecent = nowNanos - lastReplyNanos <= maxSampleAgeNanos;
+    return isRecent ? NANOSECONDS.toMillis(usualDurationNanos) : 0;
   }
 }

@@ -4,7 +4,6 @@ import static dev.baton.server.cluster.ServerState.RECENT;
 import static dev.baton.server.cluster.ServerState.STANDING;
 
 import dev.baton.protocol.ServerLoad;
-import dev.baton.protocol.StageDelay;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,10 +30,16 @@ record Bottleneck(
   enum Kind {
     /** The server is saturated, and its peers have more capacity for each of their shards. */
     CPU,
-    /** Threads, disk, links or workers delay its calls. */
-    DELAY,
-    /** Unlike the other delays, this one cannot be caused by the server's load. */
-    PROVIDER_PATH
+    THREADS,
+    WORKERS,
+    DISK,
+    LINKS,
+    PROVIDER_PATH;
+
+    /** Returns whether the delay may be a queue that fewer shards would not have. */
+    boolean isQueue() {
+      return this == THREADS || this == WORKERS;
+    }
   }
 
   /** Up to this CPU utilization, queues are short and servers count as equal. */
@@ -54,7 +59,7 @@ record Bottleneck(
   /**
    * A worker keeps its tasks through a pause of 2 s, and a handover would make others load them.
    */
-  private static final double WORKER_WEIGHT = 0.25;
+  private static final double WORKER_WEIGHT = 1.0 / 3;
 
   /** Compilers and compactions saturate a CPU without delaying a call. */
   private static final int MIN_SATURATED_MILLIS = 30;
@@ -64,13 +69,12 @@ record Bottleneck(
 
   private static final double FULL_WEIGHT_UTILIZATION_GAP = 0.5;
 
-  /** A backlog counts as load that must be worked off in this time. */
-  private static final double BACKLOG_HORIZON_MILLIS = 2_000;
-
   /** Returns the strongest bottleneck of {@code server}. */
   static Optional<Bottleneck> findBottleneck(ServerState server, List<ServerState> peers) {
     List<ServerState> receivers =
-        peers.stream().filter(peer -> peer.acceptsLeaderCount(peer.getLeaderCount() + 1)).toList();
+        peers.stream()
+            .filter(peer -> peer.toleratesLeaderCount(peer.getLeaderCount() + 1))
+            .toList();
     if (receivers.isEmpty()) {
       return Optional.empty();
     }
@@ -126,24 +130,30 @@ record Bottleneck(
     if (!isExcessive(millis, peerMillis)) {
       return Optional.empty();
     }
-    boolean isDueToWorkers = 3 * workerMillis > 2 * millis;
+    Kind kind;
     String stage;
-    if (isDueToWorkers) {
+    if (3 * workerMillis > 2 * millis) {
+      kind = Kind.WORKERS;
       stage = "workers";
-    } else if (2 * Math.max(threadMillis, diskMillis) < commitMillis) {
+    } else if (3 * Math.max(threadMillis, diskMillis) < commitMillis) {
+      kind = Kind.LINKS;
       stage = "links to other regions";
+    } else if (threadMillis > diskMillis) {
+      kind = Kind.THREADS;
+      stage = "threads";
     } else {
-      stage = threadMillis > diskMillis ? "threads" : "log writes";
+      kind = Kind.DISK;
+      stage = "log writes";
     }
     double severity = Math.min(1, (double) millis / SEVERE_MILLIS);
     return Optional.of(
         new Bottleneck(
-            Kind.DELAY,
+            kind,
             "its %s delay calls by %d ms, against %d ms in other regions"
                 .formatted(stage, millis, peerMillis),
-            severity * severity * (isDueToWorkers ? WORKER_WEIGHT : 1),
+            severity * severity * (kind == Kind.WORKERS ? WORKER_WEIGHT : 1),
             server.computeCallDelayMillis(STANDING) >= MIN_CURRENT_MILLIS,
-            millis >= SEVERE_MILLIS ? 0 : server.getLeaderCount() / 2,
+            kind.isQueue() && millis < SEVERE_MILLIS ? server.getLeaderCount() / 2 : 0,
             computeSuccessorUtilization(millis)));
   }
 
@@ -152,22 +162,8 @@ record Bottleneck(
     if (server.getUtilization() < SATURATED_UTILIZATION || millis < MIN_SATURATED_MILLIS) {
       return Optional.empty();
     }
-    // The region with the most clients is the first to have a backlog in an overload. But it then
-    // uses as much CPU as its peers, and they are busy too by the time that the backlog is long.
-    double peerMillicores =
-        peers.stream().mapToInt(peer -> peer.getLoad().getCpuUsedMillicores()).average().orElse(0);
-    long backlogMillis = server.computeThreadDelayMillis(RECENT);
-    boolean isBacklogGrowing =
-        server.computeThreadDelayMillis(STANDING)
-            >= server.computeThreadDelayMillis(StageDelay::getMeanMillis);
-    boolean isStarved =
-        server.getLoad().getCpuUsedMillicores() < RELAXED_UTILIZATION * peerMillicores
-            || (backlogMillis >= SEVERE_MILLIS
-                && isBacklogGrowing
-                && projectMeanUtilization(peers, 0) < RELAXED_UTILIZATION);
-    double backlogFactor = isStarved ? 1 + Math.min(1, backlogMillis / BACKLOG_HORIZON_MILLIS) : 1;
     int count = server.getLeaderCount();
-    double utilization = backlogFactor * server.projectUtilization(count);
+    double utilization = server.projectUtilization(count);
     // Each peer can get only whole shards.
     double gap = utilization - projectMeanUtilization(peers, 1);
     if (gap < MIN_UTILIZATION_GAP) {
@@ -177,7 +173,7 @@ record Bottleneck(
         IntStream.iterate(count - 1, kept -> kept > 0, kept -> kept - 1)
             .filter(
                 kept ->
-                    backlogFactor * server.projectUtilization(kept)
+                    server.projectUtilization(kept)
                         <= Math.max(
                             RELAXED_UTILIZATION,
                             projectMeanUtilization(

@@ -42,7 +42,9 @@ final class ClusterSnapshot {
     boolean isEvacuationPossible =
         members.stream()
                 .filter(member -> !placement.areLeadersEvacuated(member))
-                .filter(member -> isUnimpaired(requireNonNull(statuses.get(member.getName()))))
+                .filter(
+                    member ->
+                        !ServerState.isImpaired(requireNonNull(statuses.get(member.getName()))))
                 .map(Member::getRegion)
                 .distinct()
                 .count()
@@ -64,10 +66,6 @@ final class ClusterSnapshot {
     }
     largestRegionSize =
         regions.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElse(0);
-  }
-
-  private static boolean isUnimpaired(NodeStatus status) {
-    return status.getReady() && !status.hasLeaderLimit();
   }
 
   Placement getPlacement() {
@@ -106,8 +104,7 @@ final class ClusterSnapshot {
 
   /** Returns whether all replicas of {@code shard} are ready, and none has to give shards away. */
   boolean areReplicasUnimpaired(int shard) {
-    return listLeaderCandidates(shard).stream()
-        .allMatch(server -> isUnimpaired(server.status()) && !server.evacuated());
+    return listLeaderCandidates(shard).stream().noneMatch(ServerState::isImpaired);
   }
 
   /** Returns the ready servers that could take over the shards of {@code server}. */
@@ -131,7 +128,7 @@ final class ClusterSnapshot {
   OptionalDouble computeTwoRegionUtilization() {
     List<ServerState> measured =
         servers.values().stream()
-            .filter(server -> server.status().getReady() && server.getUtilization() > 0)
+            .filter(server -> server.status().getReady() && server.projectUtilization(0) > 0)
             .toList();
     List<String> regions = measured.stream().map(ServerState::region).distinct().toList();
     if (regions.size() < 3) {

@@ -48,7 +48,9 @@ final class LeaderLimiter {
   private int failedCount;
 
   private int relapseCount;
+  private Bottleneck.@Nullable Kind failedKind;
   private boolean hasRisen;
+  private boolean isSoft;
   private int lastLeaderCount;
   private double evidenceNanos;
   private long updatedAtNanos;
@@ -70,7 +72,11 @@ final class LeaderLimiter {
   @Nullable LeaderLimit findLimit() {
     return bottleneck == null
         ? null
-        : LeaderLimit.newBuilder().setMaxLeaderCount(limit).setCause(bottleneck.cause()).build();
+        : LeaderLimit.newBuilder()
+            .setMaxLeaderCount(limit)
+            .setCause(bottleneck.cause())
+            .setSoft(isSoft)
+            .build();
   }
 
   /** Returns the reason for the limit, or null if there is no limit. */
@@ -83,7 +89,15 @@ final class LeaderLimiter {
     updatedAtNanos = nowNanos;
     int leaderCount = server.getLeaderCount();
     if (leaderCount != lastLeaderCount) {
-      settledAtNanos = nowNanos + SETTLING_NANOS;
+      // Shards of a takeover stay until they prove to be too many.
+      if (leaderCount > lastLeaderCount && isSoft) {
+        limit = Math.max(limit, leaderCount);
+      }
+      // After a relapse the limit is just below the capacity, so the backlog shrinks slowly.
+      boolean isBacklogExpected =
+          bottleneck != null && relapseCount > 0 && leaderCount < lastLeaderCount;
+      settledAtNanos =
+          nowNanos + (isBacklogExpected ? CAUTIOUS_RISE_INTERVAL_NANOS : SETTLING_NANOS);
       lastLeaderCount = leaderCount;
     }
     Bottleneck found =
@@ -93,35 +107,34 @@ final class LeaderLimiter {
     if (found != null
         && found.isCurrent()
         && evidenceNanos >= EVIDENCE_NANOS
-        && (nowNanos - settledAtNanos >= 0 || found.kind() == Bottleneck.Kind.PROVIDER_PATH)) {
+        && (nowNanos - settledAtNanos >= 0 || !found.kind().isQueue())) {
       lowerLimit(found, leaderCount, nowNanos);
     } else if (bottleneck != null) {
-      if (found != null || !isPrompt(server, peers)) {
+      isSoft = found == null && isPrompt(server, peers);
+      if (!isSoft) {
         nextRiseNanos = Math.max(nextRiseNanos - nowNanos, FIRST_RISE_DELAY_NANOS) + nowNanos;
-      } else {
+      } else if (nowNanos - nextRiseNanos >= 0) {
         // Shards that no peer could take are no longer a burden.
-        limit = Math.max(limit, bottleneck.kind() == Bottleneck.Kind.CPU ? 0 : leaderCount);
-        if (nowNanos - nextRiseNanos >= 0) {
-          raiseLimit(bottleneck, server, peers, nowNanos);
-        }
+        limit = Math.max(limit, leaderCount);
+        raiseLimit(bottleneck, server, peers, nowNanos);
       }
     }
   }
 
   private void lowerLimit(Bottleneck found, int leaderCount, long nowNanos) {
-    boolean isRelapse = bottleneck == null ? nowNanos - relapseDeadlineNanos < 0 : hasRisen;
-    if (isRelapse) {
-      relapseCount++;
-    } else if (bottleneck == null) {
-      relapseCount = 0;
+    boolean isRelapse =
+        found.kind() == failedKind
+            && (bottleneck == null ? nowNanos - relapseDeadlineNanos < 0 : hasRisen);
+    // A backlog that outlasts the last drop says nothing new about the server's capacity.
+    if (isRelapse || bottleneck == null || found.kind() != failedKind) {
+      relapseCount = isRelapse ? relapseCount + 1 : 0;
+      failedCount = leaderCount;
     }
     // After a rise, the server was prompt with slightly fewer shards.
-    limit =
-        isRelapse && found.kind() == Bottleneck.Kind.DELAY
-            ? leaderCount * 3 / 4
-            : found.leaderCount();
+    limit = isRelapse && found.kind().isQueue() ? leaderCount * 3 / 4 : found.leaderCount();
+    failedKind = found.kind();
+    isSoft = false;
     bottleneck = found;
-    failedCount = leaderCount;
     hasRisen = false;
     evidenceNanos = 0;
     nextRiseNanos = nowNanos + Math.max(FIRST_RISE_DELAY_NANOS, computeRiseIntervalNanos(1));

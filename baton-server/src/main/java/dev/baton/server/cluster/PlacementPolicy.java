@@ -27,16 +27,19 @@ import org.jspecify.annotations.Nullable;
 final class PlacementPolicy {
   record Handover(int shard, String successorName) {}
 
-  /** The handovers to start now, and two fields of the server's next status. */
+  /** The handovers to start now, and fields of the server's next status. */
   record Decision(
-      List<Handover> handovers, @Nullable LeaderLimit leaderLimit, List<Integer> requestedShards) {
-    static final Decision NONE = new Decision(List.of(), null, List.of());
+      List<Handover> handovers,
+      @Nullable LeaderLimit leaderLimit,
+      List<Integer> requestedShards,
+      int shardMicrocores) {
+    static final Decision NONE = new Decision(List.of(), null, List.of(), 0);
 
     NodeStatus.Builder addToStatus(NodeStatus.Builder status) {
       if (leaderLimit != null) {
         status.setLeaderLimit(leaderLimit);
       }
-      return status.addAllRequestedShards(requestedShards);
+      return status.addAllRequestedShards(requestedShards).setShardMicrocores(shardMicrocores);
     }
   }
 
@@ -65,6 +68,7 @@ final class PlacementPolicy {
   private final String nodeName;
   private final BiPredicate<Integer, String> isFollowerCurrent;
   private final LeaderLimiter limiter;
+  private final ShardCostEstimator costEstimator;
   private final ShardRequester requester = new ShardRequester();
   private final Map<String, ServerHistory> histories = new HashMap<>();
   private final Map<Integer, PendingHandover> pendingHandovers = new HashMap<>();
@@ -79,6 +83,7 @@ final class PlacementPolicy {
   PlacementPolicy(String nodeName, BiPredicate<Integer, String> isFollowerCurrent, long nowNanos) {
     this.nodeName = nodeName;
     this.isFollowerCurrent = isFollowerCurrent;
+    costEstimator = new ShardCostEstimator(nowNanos);
     limiter = new LeaderLimiter(nowNanos);
     lastHandoverNanos = nowNanos;
     providersReachedAtNanos = nowNanos;
@@ -100,14 +105,15 @@ final class PlacementPolicy {
     limiter.updateLimit(self, cluster.listPeers(self), nowNanos);
     List<Integer> shards = updatePendingHandovers(cluster, leaderShards, nowNanos);
     Eviction eviction = findEviction(cluster, self, shards.size(), nowNanos);
-    if (eviction != null) {
-      return new Decision(
-          evictShards(cluster, self, shards, eviction, nowNanos), limiter.findLimit(), List.of());
-    }
     return new Decision(
-        grantRequests(cluster, self, shards, nowNanos),
+        eviction == null
+            ? grantRequests(cluster, self, shards, nowNanos)
+            : evictShards(cluster, self, shards, eviction, nowNanos),
         limiter.findLimit(),
-        requester.selectShards(cluster, self, this::getHistory, nowNanos));
+        eviction == null
+            ? requester.selectShards(cluster, self, this::getHistory, nowNanos)
+            : List.of(),
+        costEstimator.updateEstimate(self, getHistory(self), nowNanos));
   }
 
   /** Returns those of {@code leaderShards} for which no handover may be about to begin. */
@@ -168,16 +174,21 @@ final class PlacementPolicy {
     if (self.evacuated()) {
       return new Eviction(pacedCount, peer -> canReplace(peer, self));
     }
-    // The survivor with the longest logs can win all elections. It passes the shards on before its
+    // The nearest server can get all shards of a failed or slow one. It passes them on before its
     // workers have loaded their tasks.
     int failoverShare = cluster.computeFailoverShare(self);
     if (leaderCount > failoverShare + 1
-        && histories.values().stream()
-            .anyMatch(history -> history.hasFailedSince(nowNanos - TAKEOVER_NANOS))) {
+        && getHistory(self).hasChangedSince(nowNanos - TAKEOVER_NANOS)
+        && cluster.listServers().stream().anyMatch(ServerState::isImpaired)) {
       return new Eviction(
           leaderCount - failoverShare,
           peer ->
-              canReplace(peer, self) && getLeaderCount(peer) < cluster.computeFailoverShare(peer));
+              canReplace(peer, self)
+                  && peer.status().getReady()
+                  && getLeaderCount(peer) < cluster.computeFailoverShare(peer)
+                  && (!peer.status().hasLeaderLimit()
+                      || peer.projectUtilization(getLeaderCount(peer) + 1)
+                          <= Bottleneck.SATURATED_UTILIZATION));
     }
     return null;
   }
@@ -234,6 +245,7 @@ final class PlacementPolicy {
             && shards.contains(shard)
             && ShardRequester.improvesBalance(
                 cluster, shard, self, leaderCount, peer, getLeaderCount(peer))
+            && peer.acceptsLeaderCount(getLeaderCount(peer) + 1)
             && canReplace(peer, self)
             && hasCaughtUp(peer, shard)
             && hasFastQuorum(cluster, shard, peer)
@@ -257,7 +269,7 @@ final class PlacementPolicy {
 
   /** Returns whether {@code peer} accepts another shard, and can run all tasks of {@code self}. */
   private boolean canReplace(ServerState peer, ServerState self) {
-    return peer.acceptsLeaderCount(getLeaderCount(peer) + 1)
+    return peer.toleratesLeaderCount(getLeaderCount(peer) + 1)
         && peer.hasFastDisk()
         && reachesProviders(peer, self)
         && getTaskTypes(peer).containsAll(getTaskTypes(self));

@@ -59,10 +59,6 @@ final class ServerHistory {
         && nowNanos - healthChangedAtNanos < FLAPPING_HOLD_DOWN_NANOS << (failureCount - 2);
   }
 
-  boolean hasFailedSince(long sinceNanos) {
-    return !canLead && failureCount > 0 && healthChangedAtNanos - sinceNanos > 0;
-  }
-
   /** Returns whether the server's leader count or its ability to lead has changed. */
   boolean hasChangedSince(long sinceNanos) {
     return changedAtNanos - sinceNanos > 0;

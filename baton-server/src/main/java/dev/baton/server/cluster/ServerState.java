@@ -24,9 +24,6 @@ record ServerState(
   /** A led shard costs three times the CPU of a followed one. See journal/placement.md. */
   private static final int EXTRA_LEADER_COST = 2;
 
-  /** At a lower rate of its shards, a server's calls of one second are mostly noise. */
-  private static final int MIN_COMPARABLE_CALLS_PER_SECOND = 200;
-
   /** A commit latency up to this can be the distance to the nearest region. */
   private static final int MAX_NETWORK_COMMIT_MILLIS = 300;
 
@@ -58,6 +55,14 @@ record ServerState(
     return status.getReady() || status.getCaughtUpShardsCount() > 0;
   }
 
+  boolean isImpaired() {
+    return isImpaired(status) || evacuated;
+  }
+
+  static boolean isImpaired(NodeStatus status) {
+    return !status.getReady() || status.hasLeaderLimit();
+  }
+
   boolean canLeadShard(int shard) {
     return status.getReady() || status.getCaughtUpShardsList().contains(shard);
   }
@@ -65,6 +70,11 @@ record ServerState(
   /** Returns whether it is willing to lead {@code leaderCount} shards. */
   boolean acceptsLeaderCount(int leaderCount) {
     return canLead() && !evacuated && leaderCount <= getLeaderLimit();
+  }
+
+  /** Returns whether it takes a shard that another server must give up. */
+  boolean toleratesLeaderCount(int leaderCount) {
+    return acceptsLeaderCount(status.getLeaderLimit().getSoft() ? 0 : leaderCount);
   }
 
   boolean hasFastDisk() {
@@ -101,18 +111,13 @@ record ServerState(
   }
 
   /**
-   * Returns the fraction of its CPU that it would need for {@code leaderCount} shards. That exceeds
-   * 1 if it is saturated and its shards make fewer calls than the others.
+   * Returns the fraction of its CPU that it would need for {@code leaderCount} shards, which can
+   * exceed 1. A loss of cores shows at once, and a change of the load within seconds.
    */
   double projectUtilization(double leaderCount) {
-    double expectedCallsPerSecond = shardCallsPerSecond * getLeaderCount();
-    double servedShare =
-        expectedCallsPerSecond < MIN_COMPARABLE_CALLS_PER_SECOND
-            ? 1
-            : Math.min(1, getLoad().getCallsPerSecond() / expectedCallsPerSecond);
-    return getUtilization()
+    return status.getShardMicrocores()
         * computeCost(leaderCount)
-        / Math.max(1, computeCost(getLeaderCount() * servedShare));
+        / (1_000.0 * Math.max(1, getLoad().getCpuAvailableMillicores()));
   }
 
   /** Returns the work for {@code leaderCount} shards, in units of one followed shard. */

@@ -1,15 +1,15 @@
 package dev.baton.server.load;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
-import dev.baton.core.port.MinimumCommitLatency;
+import dev.baton.core.port.DelayMeter;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.ServerLoad;
 import dev.baton.replica.Journal;
 import dev.baton.server.shard.LocalShards;
+import dev.baton.server.shard.ShardHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +42,7 @@ public final class LoadMonitor {
   private final DelayWindow commits = new DelayWindow();
   private final DelayWindow replication = new DelayWindow();
   private final DelayWindow workers = new DelayWindow();
-  private final MinimumCommitLatency minimumCommitLatency = new MinimumCommitLatency();
-  private final MinimumCommitLatency minimumReplicationLatency = new MinimumCommitLatency();
+  private final LatencyBaseline commitBaseline = new LatencyBaseline();
   private final ReplicationProbe replicationProbe = new ReplicationProbe();
   private final CapacityMeter capacityMeter = new CapacityMeter();
   private volatile List<ExecutorProbe> httpProbes = List.of();
@@ -90,12 +89,14 @@ public final class LoadMonitor {
     shardThreads.recordSample(sampleMaxDelayMillis(shardProbes, nowNanos), elapsedNanos);
     raft.recordSample(sampleMaxDelayMillis(raftProbes, nowNanos), elapsedNanos);
     disk.recordSample(journal.getWriteDelay().toMillis(), elapsedNanos);
-    long commitMillis = measureCommitLatencyMillis(nowNanos);
-    long commitExcessMillis = subtractMinimum(commitMillis, minimumCommitLatency, nowNanos);
-    commits.recordSample(commitExcessMillis, elapsedNanos);
-    long replicationMillis = replicationProbe.sampleLatencyMillis(shards.getHosts(), nowNanos);
+    List<DelayMeter> commitMeters =
+        shards.getHosts().stream()
+            .filter(host -> host.getLeaderTerm() != 0)
+            .map(ShardHost::getCommitMeter)
+            .toList();
+    commits.recordSample(commitBaseline.sampleExcessMillis(commitMeters, nowNanos), elapsedNanos);
     replication.recordSample(
-        subtractMinimum(replicationMillis, minimumReplicationLatency, nowNanos), elapsedNanos);
+        replicationProbe.sampleDelayMillis(shards.getHosts(), nowNanos), elapsedNanos);
     workers.recordSample(measureWorkerDelayMillis(), elapsedNanos);
     ServerLoad.Builder builder =
         load.toBuilder()
@@ -105,7 +106,8 @@ public final class LoadMonitor {
             .setRaft(raft.computeDelay())
             .setDisk(disk.computeDelay())
             .setCommits(commits.computeDelay())
-            .setMinCommitLatencyMillis(Ints.saturatedCast(commitMillis - commitExcessMillis))
+            .setMinCommitLatencyMillis(
+                commitMeters.isEmpty() ? 0 : Ints.saturatedCast(commitBaseline.getBaselineMillis()))
             .setReplication(replication.computeDelay())
             .clearProviderRoundTripMillis()
             .putAllProviderRoundTripMillis(
@@ -116,22 +118,6 @@ public final class LoadMonitor {
     }
     load = builder.build();
     lastTickNanos = nowNanos;
-  }
-
-  private long measureCommitLatencyMillis(long nowNanos) {
-    return computeMedian(
-        shards.getHosts().stream()
-            .filter(host -> host.getLeaderTerm() != 0)
-            .mapToLong(host -> host.getCommitLatencyMillis(nowNanos))
-            .filter(millis -> millis > 0));
-  }
-
-  /** A latency of 0 is no measurement. */
-  private static long subtractMinimum(
-      long latencyMillis, MinimumCommitLatency minimum, long nowNanos) {
-    return latencyMillis == 0
-        ? 0
-        : NANOSECONDS.toMillis(minimum.recordSample(MILLISECONDS.toNanos(latencyMillis), nowNanos));
   }
 
   /** Tasks run in the leader's region if it has a worker. */
@@ -151,7 +137,7 @@ public final class LoadMonitor {
     return session.getHello().getRegion().equals(region);
   }
 
-  private static long computeMedian(LongStream values) {
+  static long computeMedian(LongStream values) {
     long[] sorted = values.sorted().toArray();
     return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
   }

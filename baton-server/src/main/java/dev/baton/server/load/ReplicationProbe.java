@@ -15,11 +15,12 @@ final class ReplicationProbe {
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
 
   private final DelayMeter meter = new DelayMeter();
+  private final LatencyBaseline baseline = new LatencyBaseline();
   private long lastProbeNanos = System.nanoTime();
   private long probeCount;
 
   /** Obtains a read index from one follower after the other. Returns 0 without a measurement. */
-  long sampleLatencyMillis(Collection<ShardHost> hosts, long nowNanos) {
+  long sampleDelayMillis(Collection<ShardHost> hosts, long nowNanos) {
     if (nowNanos - lastProbeNanos >= PROBE_INTERVAL_NANOS) {
       lastProbeNanos = nowNanos;
       List<ShardHost> followers =
@@ -37,6 +38,6 @@ final class ReplicationProbe {
                 .thenRun(() -> meter.recordReply(id, System.nanoTime()));
       }
     }
-    return meter.getDelayMillis(nowNanos);
+    return baseline.sampleExcessMillis(List.of(meter), nowNanos);
   }
 }

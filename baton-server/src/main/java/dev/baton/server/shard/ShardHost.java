@@ -102,9 +102,9 @@ public final class ShardHost {
     return leaderTerm;
   }
 
-  /** Returns the current time from a proposal to its apply, or 0 without a recent proposal. */
-  public long getCommitLatencyMillis(long nowNanos) {
-    return commits.getDelayMillis(nowNanos);
+  /** Measures the time from a proposal to its apply, in the current term. */
+  public DelayMeter getCommitMeter() {
+    return commits;
   }
 
   /** Returns whether this replica leads and has not begun a handover. */

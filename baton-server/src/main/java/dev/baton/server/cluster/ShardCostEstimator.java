@@ -1,0 +1,46 @@
+package dev.baton.server.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Estimates the CPU that one server needs for a followed shard. It follows the machine's speed and
+ * the cluster's load within seconds, but not a collection, a compaction or a takeover's task loads.
+ */
+final class ShardCostEstimator {
+  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final double SMOOTHING_FACTOR = 0.12;
+
+  /** A sample must not span a change of the leader count, or the task loads after it. */
+  private static final long SETTLING_NANOS = SECONDS.toNanos(2);
+
+  /** At a lower rate of its shards, a server's calls of one second are mostly noise. */
+  private static final int MIN_COMPARABLE_CALLS_PER_SECOND = 200;
+
+  private double microcores;
+  private long sampledAtNanos;
+
+  ShardCostEstimator(long nowNanos) {
+    sampledAtNanos = nowNanos;
+  }
+
+  /** Returns the estimate in millionths of a core, or 0 before the first sample. */
+  int updateEstimate(ServerState server, ServerHistory history, long nowNanos) {
+    if (nowNanos - sampledAtNanos >= SAMPLE_INTERVAL_NANOS
+        && !history.hasChangedSince(nowNanos - SETTLING_NANOS)) {
+      sampledAtNanos = nowNanos;
+      // The shards of a saturated server make fewer calls than they would elsewhere.
+      double callsPerSecond = server.shardCallsPerSecond() * server.getLeaderCount();
+      double servedCount =
+          callsPerSecond < MIN_COMPARABLE_CALLS_PER_SECOND
+              ? server.getLeaderCount()
+              : server.getLoad().getCallsPerSecond() / server.shardCallsPerSecond();
+      double sample =
+          1_000.0
+              * server.getLoad().getCpuUsedMillicores()
+              / Math.max(1, server.computeCost(servedCount));
+      microcores += (microcores == 0 ? 1 : SMOOTHING_FACTOR) * (sample - microcores);
+    }
+    return (int) microcores;
+  }
+}
