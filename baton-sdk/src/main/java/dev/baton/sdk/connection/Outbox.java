@@ -1,52 +1,72 @@
 package dev.baton.sdk.connection;
 
-import com.google.common.primitives.Bytes;
+import static dev.baton.protocol.WorkerFrame.MESSAGES_FIELD_NUMBER;
+
+import com.google.protobuf.CodedOutputStream;
 import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One session's unsent messages. The executions bound its size: each blocks for a reply after its
  * update, and a session whose writes stall is closed by the server.
+ *
+ * <p>The updates that one frame from the server causes form a batch, which leaves with one system
+ * call. Batches so grow with the load, and no message waits for a timer.
  */
 final class Outbox {
-  /** A pong waits for at most one frame, so frames are kept small. */
-  private static final int TARGET_FRAME_BYTES = 256 << 10;
+  /** A pong waits for at most one frame, so only a single message makes a larger one. */
+  static final int FRAME_BYTES = WebSocketWriter.MAX_FRAGMENT_BYTES;
 
-  /** A session is busy while its frames are less than this far apart. */
-  private static final Duration BUSY_INTERVAL = Duration.ofMillis(4);
+  private static final ByteBuffer NO_FRAME = ByteBuffer.allocate(0);
 
-  /** The tasks that one frame from the server resumes usually send their updates in this time. */
-  private static final Duration BATCH_DELAY = Duration.ofNanos(750_000);
-
-  private final Queue<byte[]> messages = new ConcurrentLinkedQueue<>();
-  private final AtomicReference<byte @Nullable []> pong = new AtomicReference<>();
   private final Semaphore wakeups = new Semaphore(0);
-  private long takenAtNanos = System.nanoTime() - BUSY_INTERVAL.toNanos();
-  private boolean hasBacklog;
+  private final Deque<ByteBuffer> frames = new ArrayDeque<>();
+  private @Nullable WorkerMessage pong;
+  private ByteBuffer takenFrame = NO_FRAME;
+  private @Nullable ByteBuffer spareBuffer;
+  private int openBatchCount;
 
   void addMessage(WorkerMessage message) {
-    // Encoded by the caller, whose processor has the message in its cache.
-    messages.add(encodeFrame(message));
-    wakeWriter();
+    int byteCount = CodedOutputStream.computeMessageSize(MESSAGES_FIELD_NUMBER, message);
+    synchronized (this) {
+      if (frames.isEmpty() || frames.getLast().remaining() < byteCount) {
+        frames.add(allocateBuffer(byteCount));
+        if (openBatchCount == 0 || frames.size() > 1) {
+          wakeWriter();
+        }
+      }
+      // Encoded by the caller, whose processor has the message in its cache.
+      appendMessage(frames.getLast(), message, byteCount);
+    }
+  }
+
+  /** Holds further messages until the next call of this method or of {@link #finishBatch}. */
+  synchronized void startBatch() {
+    openBatchCount++;
+    flushFrames();
+  }
+
+  synchronized void finishBatch() {
+    openBatchCount--;
+    flushFrames();
   }
 
   /** Replaces any unsent pong. It precedes the queued messages. */
-  void setPong(long ping, Duration queueingDelay) {
-    pong.set(
-        encodeFrame(
-            WorkerMessage.newBuilder()
-                .setPong(ping)
-                .setQueueingDelayMillis(queueingDelay.toMillis())
-                .build()));
+  synchronized void setPong(long ping, Duration queueingDelay) {
+    pong =
+        WorkerMessage.newBuilder()
+            .setPong(ping)
+            .setQueueingDelayMillis(queueingDelay.toMillis())
+            .build();
     wakeWriter();
   }
 
@@ -55,33 +75,51 @@ final class Outbox {
   }
 
   /**
-   * Returns the next frame, which is empty after {@code timeout} or {@link #wakeWriter}. A busy
-   * session waits for further messages, which then share a system call.
+   * Returns the next frame, which is valid until the next call. It may be empty after {@code
+   * timeout} or {@link #wakeWriter}.
    */
-  byte[] takeFrame(Duration timeout) throws InterruptedException {
-    if (!hasBacklog
-        && wakeups.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)
-        && System.nanoTime() - takenAtNanos < BUSY_INTERVAL.toNanos()) {
-      Thread.sleep(BATCH_DELAY);
+  ByteBuffer takeFrame(Duration timeout) throws InterruptedException {
+    var unused = wakeups.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    synchronized (this) {
+      wakeups.drainPermits();
+      if (takenFrame.capacity() == FRAME_BYTES) {
+        spareBuffer = takenFrame.clear();
+      }
+      if (pong != null) {
+        takenFrame =
+            ByteBuffer.wrap(WorkerFrame.newBuilder().addMessages(pong).build().toByteArray());
+        pong = null;
+      } else {
+        takenFrame = frames.isEmpty() ? NO_FRAME : frames.remove().flip();
+      }
+      flushFrames();
+      return takenFrame;
     }
-    wakeups.drainPermits();
-    takenAtNanos = System.nanoTime();
-    List<byte[]> parts = new ArrayList<>();
-    byte[] part = pong.getAndSet(null);
-    if (part != null) {
-      parts.add(part);
-    }
-    int byteCount = 0;
-    while (byteCount < TARGET_FRAME_BYTES && (part = messages.poll()) != null) {
-      parts.add(part);
-      byteCount += part.length;
-    }
-    hasBacklog = byteCount >= TARGET_FRAME_BYTES;
-    // Concatenated frames are one frame with all their messages.
-    return Bytes.concat(parts.toArray(byte[][]::new));
   }
 
-  private static byte[] encodeFrame(WorkerMessage message) {
-    return WorkerFrame.newBuilder().addMessages(message).build().toByteArray();
+  private void flushFrames() {
+    if (!frames.isEmpty()) {
+      wakeWriter();
+    }
+  }
+
+  private ByteBuffer allocateBuffer(int messageBytes) {
+    ByteBuffer spare = spareBuffer;
+    if (spare == null || messageBytes > FRAME_BYTES) {
+      return ByteBuffer.allocate(Math.max(FRAME_BYTES, messageBytes));
+    }
+    spareBuffer = null;
+    return spare;
+  }
+
+  /** A frame's encoding is that of its repeated field, so a message can be appended to it. */
+  private static void appendMessage(ByteBuffer frame, WorkerMessage message, int byteCount) {
+    try {
+      CodedOutputStream.newInstance(frame.array(), frame.position(), byteCount)
+          .writeMessage(MESSAGES_FIELD_NUMBER, message);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    frame.position(frame.position() + byteCount);
   }
 }

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -73,8 +74,7 @@ final class SocketSession implements AutoCloseable {
         Thread.ofPlatform().daemon().name("baton-writer").start(() -> runWriter(writer));
     try {
       for (ServerFrame frame; (frame = reader.readFrame()) != null; ) {
-        runtime.recordFrame(frame.getMessagesCount());
-        frame.getMessagesList().forEach(this::handleMessage);
+        handleFrame(frame);
         receivedAtNanos = System.nanoTime();
       }
       return reader.getCloseCause();
@@ -91,17 +91,17 @@ final class SocketSession implements AutoCloseable {
   private void runWriter(WebSocketWriter writer) {
     try {
       while (true) {
-        byte[] frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
+        ByteBuffer frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
         byte[] ping = probe.takePing();
         if (ping != null) {
-          writer.writeMessage(Opcodes.PING, ping);
+          writer.writeMessage(Opcodes.PING, ByteBuffer.wrap(ping));
         }
         byte[] pong = pingPayload.getAndSet(null);
         if (pong != null) {
-          writer.writeMessage(Opcodes.PONG, pong);
+          writer.writeMessage(Opcodes.PONG, ByteBuffer.wrap(pong));
         }
         boolean isHeartbeatDue = hasUnreportedInput.getAndSet(false);
-        if (frame.length > 0) {
+        if (frame.hasRemaining()) {
           writer.writeMessage(Opcodes.BINARY, frame);
         } else if (isHeartbeatDue) {
           // Renews the lease while the server's pings are queued behind other input.
@@ -123,6 +123,18 @@ final class SocketSession implements AutoCloseable {
     connector.disconnect();
     runtimeSession.close();
     probe.close();
+  }
+
+  private void handleFrame(ServerFrame frame) {
+    runtime.recordFrame(frame.getMessagesCount());
+    if (frame.getMessagesCount() == 1) {
+      handleMessage(frame.getMessages(0));
+      return;
+    }
+    outbox.startBatch();
+    frame.getMessagesList().forEach(this::handleMessage);
+    // The scheduler runs it behind the tasks that the frame has resumed.
+    Thread.startVirtualThread(outbox::finishBatch);
   }
 
   private void handlePing(byte[] payload) {

@@ -11,7 +11,7 @@ final class WebSocketWriter {
    * Each fragment renews the lease, which a large one would outlast on a slow link. This is the
    * largest length that fits 16 bits.
    */
-  private static final int MAX_FRAGMENT_BYTES = 0xffff;
+  static final int MAX_FRAGMENT_BYTES = 0xffff;
 
   private static final int MAX_HEADER_BYTES = 8;
   private static final int MASK_BIT = 0x80;
@@ -28,25 +28,27 @@ final class WebSocketWriter {
     this.output = output;
   }
 
-  void writeMessage(int opcode, byte[] payload) throws IOException {
-    int offset = 0;
+  /** Consumes the remaining bytes of {@code payload}. */
+  void writeMessage(int opcode, ByteBuffer payload) throws IOException {
+    int fragmentOpcode = opcode;
     do {
-      int length = Math.min(MAX_FRAGMENT_BYTES, payload.length - offset);
-      int finalBit = offset + length == payload.length ? Opcodes.FINAL_BIT : 0;
-      writeFrame(finalBit | (offset == 0 ? opcode : Opcodes.CONTINUATION), payload, offset, length);
-      offset += length;
-    } while (offset < payload.length);
+      int length = Math.min(MAX_FRAGMENT_BYTES, payload.remaining());
+      int finalBit = length == payload.remaining() ? Opcodes.FINAL_BIT : 0;
+      writeFrame(finalBit | fragmentOpcode, payload.slice(payload.position(), length));
+      payload.position(payload.position() + length);
+      fragmentOpcode = Opcodes.CONTINUATION;
+    } while (payload.hasRemaining());
   }
 
-  private void writeFrame(int firstByte, byte[] payload, int offset, int length)
-      throws IOException {
+  private void writeFrame(int firstByte, ByteBuffer payload) throws IOException {
+    int length = payload.remaining();
     frame.clear().put((byte) firstByte).put((byte) (MASK_BIT | Math.min(length, EXTENDED_LENGTH)));
     if (length >= EXTENDED_LENGTH) {
       frame.putShort((short) length);
     }
     int mask = random.nextInt();
     int payloadIndex = frame.putInt(mask).position();
-    frame.put(payload, offset, length);
+    frame.put(payload);
     long wordMask = ((long) mask << Integer.SIZE) | Integer.toUnsignedLong(mask);
     for (int index = payloadIndex; index < frame.position(); index += Long.BYTES) {
       frame.putLong(index, frame.getLong(index) ^ wordMask);

@@ -21,6 +21,7 @@ import java.net.ProtocolException;
 import java.net.ProxySelector;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -170,7 +171,8 @@ class WebSocketClientTest {
             .addMessages(ServerMessage.newBuilder().setHistory(history))
             .build();
 
-    new WebSocketWriter(socket.getOutputStream()).writeMessage(Opcodes.BINARY, frame.toByteArray());
+    new WebSocketWriter(socket.getOutputStream())
+        .writeMessage(Opcodes.BINARY, ByteBuffer.wrap(frame.toByteArray()));
 
     assertThat(new WebSocketReader(socket.getInputStream(), ping -> {}, pong -> {}).readFrame())
         .isEqualTo(frame);
