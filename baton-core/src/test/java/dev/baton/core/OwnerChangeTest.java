@@ -2,6 +2,8 @@ package dev.baton.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.admission.Allowance;
+import dev.baton.core.admission.Resource;
 import dev.baton.protocol.Checkpoint;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Messages;
@@ -88,15 +90,29 @@ class OwnerChangeTest extends ShardFixture {
   }
 
   @Test
-  void givesANewWorkerNoGroupWhileItsQueueIsLongerThanTheOwners() {
+  void givesANewWorkerGroupsOnlyOnceItHasKeptUpForTwoSeconds() {
     startTasks(50);
     secondWorker.queueingDelayMillis = 200;
+    shard.setWorkers(List.of(worker, secondWorker));
+    runFor(Duration.ofSeconds(5));
+    secondWorker.queueingDelayMillis = 0;
+    runFor(Duration.ofMillis(1_500));
+    assertThat(shard.isOwner(secondWorker)).isFalse();
+
+    runFor(Duration.ofSeconds(1));
+    assertThat(shard.isOwner(secondWorker)).isTrue();
+  }
+
+  @Test
+  void movesGroupsUnderPressureOnlyToRelieveTheirOwner() {
+    startTasks(50);
+    allowance = Allowance.UNLIMITED.withPressure(Resource.SHARD_THREADS, 10_000);
     shard.setWorkers(List.of(worker, secondWorker));
     runFor(Duration.ofSeconds(5));
     assertThat(shard.isOwner(secondWorker)).isFalse();
 
     worker.queueingDelayMillis = 300;
-    runFor(Duration.ofSeconds(1));
+    runFor(Duration.ofSeconds(3));
     assertThat(shard.isOwner(secondWorker)).isTrue();
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.baton.core.admission.WorkClass;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.TransferPlanner.Transfer;
 import dev.baton.core.port.Election;
@@ -167,7 +168,12 @@ final class GroupAssigner {
                 versionedGroups.add(groupsOfType);
               }
             });
-    List<Transfer> transfers = planner.planTransfers(versionedGroups, workers, nowNanos);
+    List<Transfer> transfers =
+        planner.planTransfers(
+            versionedGroups,
+            workers,
+            !context.getAllowance().isAboveTarget(WorkClass.BACKLOG),
+            nowNanos);
     if (!transfers.isEmpty()) {
       proposeTransferCommand(
           transfers,

@@ -1,5 +1,6 @@
 package dev.baton.core.leader;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultiset;
@@ -19,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,19 +31,21 @@ final class TransferPlanner {
   static final int STEP_TASK_COUNT = 100;
 
   /** A type's 16 groups must leave a draining worker well within its timeout of 20 s. */
-  static final Duration MIN_STEP_INTERVAL = Duration.ofMillis(500);
+  private static final Duration DRAIN_INTERVAL = Duration.ofMillis(500);
 
   /** A new worker compiles its code meanwhile. See journal/worker-runtime.md. */
-  static final Duration MAX_STEP_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration REBALANCE_INTERVAL = Duration.ofSeconds(2);
 
-  private static final Duration STEP_INTERVAL_PER_TASK = Duration.ofMillis(2);
+  /** A former owner has compiled code, and the tasks that have not changed yet. */
+  private static final Duration RETURN_INTERVAL = Duration.ofMillis(250);
 
-  /** A worker with a longer queue gets groups only from one whose queue is longer still. */
+  /** A worker with a longer delay gets a retained group only if its owner's is longer still. */
   static final long MAX_TARGET_DELAY_MILLIS = 50;
 
   private final int shard;
   private final OwnerNotifier owners;
   private final RetainedOwners retainedOwners;
+  private final WorkerDelays delays = new WorkerDelays();
 
   /**
    * The workers that have lost groups with their session or a term, and may still have the tasks.
@@ -51,6 +53,7 @@ final class TransferPlanner {
   private final Map<GroupId, String> formerOwnerNames = new HashMap<>();
 
   private long nextDrainNanos;
+  private long nextReturnNanos;
   private long nextRebalanceNanos;
 
   TransferPlanner(int shard, OwnerNotifier owners, RetainedOwners retainedOwners, long nowNanos) {
@@ -58,6 +61,7 @@ final class TransferPlanner {
     this.shard = shard;
     this.owners = owners;
     nextDrainNanos = nowNanos;
+    nextReturnNanos = nowNanos;
     nextRebalanceNanos = nowNanos;
   }
 
@@ -77,35 +81,45 @@ final class TransferPlanner {
     }
   }
 
+  /** Must be called several times a second. Without {@code hasSpareCapacity} fewer groups move. */
   List<Transfer> planTransfers(
-      Collection<List<OwnershipGroup>> groupsOfEachType, WorkerDirectory workers, long nowNanos) {
+      Collection<List<OwnershipGroup>> groupsOfEachType,
+      WorkerDirectory workers,
+      boolean hasSpareCapacity,
+      long nowNanos) {
+    delays.sampleDelays(workers.getSessions(), nowNanos);
     List<Transfer> transfers = new ArrayList<>();
-    boolean mayDrain = nowNanos - nextDrainNanos >= 0;
-    boolean mayRebalance = nowNanos - nextRebalanceNanos >= 0;
-    int rebalancedTaskCount = 0;
-    for (List<OwnershipGroup> groups : groupsOfEachType) {
-      var plan = new TypePlan(groups, workers, transfers);
-      boolean hasRetainedGroups = plan.retainOwners();
+    List<TypePlan> plans =
+        groupsOfEachType.stream().map(groups -> new TypePlan(groups, workers, transfers)).toList();
+    for (TypePlan plan : plans) {
+      if (plan.retainOwners()) {
+        nextDrainNanos = nowNanos + DRAIN_INTERVAL.toNanos();
+      }
       plan.assignGroupsWithoutOwner();
-      if (hasRetainedGroups || (mayDrain && plan.moveGroups(plan::continuesDrain) > 0)) {
-        nextDrainNanos = nowNanos + MIN_STEP_INTERVAL.toNanos();
-      }
-      if (mayRebalance) {
-        rebalancedTaskCount += plan.moveGroups(plan::improvesBalance);
-      }
     }
     if (retainedOwners.areLost()) {
       retainedOwners.clear();
     }
-    if (rebalancedTaskCount > 0) {
-      nextRebalanceNanos =
-          nowNanos
-              + Math.clamp(
-                  rebalancedTaskCount * STEP_INTERVAL_PER_TASK.toNanos(),
-                  MIN_STEP_INTERVAL.toNanos(),
-                  MAX_STEP_INTERVAL.toNanos());
+    if (nowNanos - nextDrainNanos >= 0 && takeStep(plans, TypePlan::findDrainTarget)) {
+      nextDrainNanos = nowNanos + DRAIN_INTERVAL.toNanos();
+    }
+    if (nowNanos - nextReturnNanos >= 0 && takeStep(plans, TypePlan::findReturnTarget)) {
+      nextReturnNanos = nowNanos + RETURN_INTERVAL.toNanos();
+    }
+    if (nowNanos - nextRebalanceNanos >= 0
+        && takeStep(plans, (plan, group) -> plan.findRebalanceTarget(group, hasSpareCapacity))) {
+      nextRebalanceNanos = nowNanos + REBALANCE_INTERVAL.toNanos();
     }
     return transfers;
+  }
+
+  /** Returns whether a group has moved. */
+  private static boolean takeStep(List<TypePlan> plans, TargetRule rule) {
+    boolean hasMovedGroup = false;
+    for (TypePlan plan : plans) {
+      hasMovedGroup |= plan.moveGroups(rule);
+    }
+    return hasMovedGroup;
   }
 
   void retainGroups(Collection<OwnershipGroup> groups) {
@@ -114,10 +128,19 @@ final class TransferPlanner {
         .retainAll(groups.stream().map(group -> group.getRecord().getId()).collect(toSet()));
   }
 
+  private interface TargetRule {
+    /** Returns null if {@code group}, which has an owner, stays. */
+    @Nullable WorkerSession findTarget(TypePlan plan, OwnershipGroup group);
+  }
+
   /** The decisions for the groups of one task type. */
   private final class TypePlan {
     private final WorkerDirectory workers;
     private final List<WorkerSession> candidates;
+
+    /** Those that have kept up for a whole interval. */
+    private final List<WorkerSession> readyCandidates;
+
     private final Multiset<WorkerSession> loads = HashMultiset.create();
     private final List<OwnershipGroup> remainingGroups;
     private final List<Transfer> transfers;
@@ -127,6 +150,10 @@ final class TransferPlanner {
       this.workers = workers;
       this.transfers = transfers;
       candidates = workers.findCandidates(groups.getFirst().getType());
+      readyCandidates =
+          candidates.stream()
+              .filter(worker -> delays.hasKeptUp(worker, REBALANCE_INTERVAL))
+              .toList();
       fairGroupCount = Math.ceilDiv(groups.size(), Math.max(1, candidates.size()));
       groups.stream().map(owners::findOwner).filter(Objects::nonNull).forEach(loads::add);
       remainingGroups = new ArrayList<>(groups);
@@ -158,7 +185,9 @@ final class TransferPlanner {
                     || (retainedOwners.areLost() && retainedOwners.contains(owner))
                     || !(owner.isDraining() || workers.getSessions().contains(owner));
         if (isTransferNeeded) {
-          addTransfer(group, selectTarget(group));
+          WorkerSession formerOwner = findFormerOwner(group);
+          addTransfer(
+              group, formerOwner != null ? formerOwner : selectLeastLoaded(candidates, loads));
           GroupRecord record = group.getRecord();
           if (record.hasOwner()) {
             formerOwnerNames.put(record.getId(), record.getOwner().getWorkerName());
@@ -167,31 +196,55 @@ final class TransferPlanner {
       }
     }
 
-    /** Takes one step, and returns the number of its tasks. An empty group counts as one. */
-    int moveGroups(BiPredicate<WorkerSession, WorkerSession> shouldMove) {
+    boolean moveGroups(TargetRule rule) {
       int taskCount = 0;
       for (OwnershipGroup group : List.copyOf(remainingGroups)) {
-        WorkerSession owner = owners.findOwner(group);
-        WorkerSession target = taskCount < STEP_TASK_COUNT ? selectTarget(group) : null;
-        if (owner != null && target != null && shouldMove.test(owner, target)) {
+        WorkerSession target =
+            taskCount < STEP_TASK_COUNT && owners.findOwner(group) != null
+                ? rule.findTarget(this, group)
+                : null;
+        if (target != null) {
           addTransfer(group, target);
           formerOwnerNames.remove(group.getRecord().getId());
           taskCount += Math.max(1, group.getTaskCount());
         }
       }
-      return taskCount;
+      return taskCount > 0;
     }
 
-    boolean continuesDrain(WorkerSession owner, WorkerSession target) {
-      return owner.isDraining() || (isRetained(owner) && canTakeGroup(owner, target));
+    @Nullable WorkerSession findDrainTarget(OwnershipGroup group) {
+      WorkerSession owner = getOwner(group);
+      WorkerSession target =
+          selectLeastLoaded(readyCandidates.isEmpty() ? candidates : readyCandidates, loads);
+      return owner.isDraining()
+              || (target != null && isRetained(owner) && canTakeGroup(owner, target))
+          ? target
+          : null;
     }
 
-    boolean improvesBalance(WorkerSession owner, WorkerSession target) {
-      return !owner.isDraining()
-          && !isRetained(owner)
-          && (!candidates.contains(owner) || loads.count(owner) > loads.count(target) + 1)
-          && target.getQueueingDelayMillis()
-              <= Math.max(MAX_TARGET_DELAY_MILLIS, owner.getQueueingDelayMillis());
+    @Nullable WorkerSession findReturnTarget(OwnershipGroup group) {
+      WorkerSession target = findFormerOwner(group);
+      return target != null
+              && improvesBalance(getOwner(group), target)
+              && delays.hasKeptUp(target, Duration.ZERO)
+          ? target
+          : null;
+    }
+
+    /** Replays add load, which is worth it under pressure only to relieve the owner. */
+    @Nullable WorkerSession findRebalanceTarget(OwnershipGroup group, boolean hasSpareCapacity) {
+      WorkerSession owner = getOwner(group);
+      WorkerSession target = selectLeastLoaded(readyCandidates, loads);
+      return target != null
+              && improvesBalance(owner, target)
+              && (hasSpareCapacity || delays.hasBeenDelayed(owner, REBALANCE_INTERVAL))
+          ? target
+          : null;
+    }
+
+    private boolean improvesBalance(WorkerSession owner, WorkerSession target) {
+      return !isRetained(owner)
+          && (!candidates.contains(owner) || loads.count(owner) > loads.count(target) + 1);
     }
 
     private boolean isRetained(WorkerSession owner) {
@@ -203,9 +256,8 @@ final class TransferPlanner {
       return target.getDelayMillis() <= Math.max(MAX_TARGET_DELAY_MILLIS, owner.getDelayMillis());
     }
 
-    private @Nullable WorkerSession selectTarget(OwnershipGroup group) {
-      WorkerSession formerOwner = findFormerOwner(group);
-      return formerOwner != null ? formerOwner : selectLeastLoaded(candidates, loads);
+    private WorkerSession getOwner(OwnershipGroup group) {
+      return requireNonNull(owners.findOwner(group));
     }
 
     /** Returns null unless that worker is a candidate with less than its share of the groups. */

@@ -115,7 +115,8 @@ final class Outbox {
   /** A frame's encoding is that of its repeated field, so a message can be appended to it. */
   private static void appendMessage(ByteBuffer frame, WorkerMessage message, int byteCount) {
     try {
-      CodedOutputStream.newInstance(frame.array(), frame.position(), byteCount)
+      CodedOutputStream.newInstance(
+              frame.array(), frame.arrayOffset() + frame.position(), byteCount)
           .writeMessage(MESSAGES_FIELD_NUMBER, message);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
