@@ -1,10 +1,11 @@
-# K53: A rate limit is exceeded within one second (open)
+# K53: A rate limit is exceeded within one second (fixed on HTTP/2, open on HTTP/1.1)
 
 - **Found by:** the promise auditor.
 - **Symptom:** A recorder that often stalled saw 28 calls in one second at a limit of 20, and never over 100 in 5 s.
 - **Cause:** A request counts for 1.07 s from its write. If a slow provider stalls before it reads, the delayed requests and later ones arrive together. The gateway cannot tell that delay from normal latency.
-- **Fix:** None.
-- **Tests:** `ClusterRateLimitTest.holdsLimitAtSlowProviderThatPauses`, an expected failure.
+- **Fix:** [On HTTP/2](#confirmed-arrivals) only.
+- **Tests:** `ClusterRateLimitTest.holdsLimitAtSlowProviderThatPauses` became `holdsLimitAtSlowHttp2ProviderThatPauses` and `holdsLimitAtSlowHttp1ProviderThatPauses`, an expected failure.
+  `ProviderLimitsTest.holdsRateLimitAtSlowHttp2ProviderThatStopsReading` uses a real socket, and fails without the fix.
 - **Cost:** None.
 - **Failed attempts:** Counting every request until one second after its reply passes that test. A simulated backlog then gets 78% of the limit at a median latency of 200 ms, and 53% at 700 ms, where over 90% is promised. That would slow the resolution of unknown outcomes after every outage, while an excess costs a 429 and a resend.
 
@@ -18,3 +19,17 @@ A second attempt counted each request until one second after the next reply to a
 
 Earlier requests are still answered while new ones are held up, so their replies prove nothing. Only a request's own reply bounds its arrival, and a request that
 waited 500 ms before it was read looks like one that took 500 ms longer to process. A sender that never exceeds the limit therefore gets at most 1/(1 + latency in seconds) of it.
+
+## Confirmed arrivals
+
+That bound holds only if replies are the only evidence. An HTTP/2 server reads a connection's frames in order, so a reply to a *later* request on it, or the acknowledgement of a PING, proves that it has read the earlier ones.
+A request now counts until 1 s after that proof, less the connection's shortest round trip, and for at least 1.07 s.
+
+| Simulated, with a limit of 500 unless stated | Without proof | With proof |
+|---|---|---|
+| Most arrivals in a second at a limit of 20, median latency 700 ms, after a stall of 500 ms | 27 | At most 20 |
+| Share of the limit if every fourth reply takes 2.5 s | 60.1% | 93.2% |
+| Share at a median latency of 20, 50, 70, 200 and 700 ms | 93.0, 91.4, 93.0, 92.9, 91.6% | 93.2, 93.2, 93.2, 93.0, 91.4% |
+
+Later replies alone would give about 85% at a median of 700 ms, by calculation, so a provider that is usually slow also gets probes. One with each write was rejected unbuilt, because servers limit control frames ([K28](K28.md)).
+The sender's tick of 100 ms suffices, since the first 70 ms are counted anyway. A stall behind a proxy is not covered, and HTTP/1.1 has no such proof.

@@ -36,4 +36,9 @@ With a lower priority for all threads but the collector's, 2 of 8 runs failed. N
 
 **Rejected.** Excusing listings during a measured lag of the harness, which would loosen the checker. Waiting for a silent leader before its calls are reconciled, which would delay every takeover.
 
-**Test.** `FormerLeaderCallsTest.keepsTheCallsOfAFormerLeaderPendingIfItsPauseEndsRightAfterTheElection` is expected to fail, as are those of K47 and K48. The stall every 600 s has none.
+**Fix of the first cause.** Reconciliation and listing were one step, which made waiting look costly. A new leader now expires a silent leader's permits at once, but lists their effects only after 2 s without a
+confirmation, as for any other former leader. So a pause of up to about 2.4 s lists nothing, and a takeover lists only the calls that are still unknown after 2 s. An operator sees a crash's effects 2 s later.
+The second cause is a true listing after a fault, and remains. The stalled-machine runs above were not repeated.
+
+**Tests.** `FormerLeaderCallsTest.keepsTheCallsOfAFormerLeaderPendingIfItsPauseEndsRightAfterTheElection` was an expected failure. `listsAFailedLeadersCallBeforeAnImmediateHandover` became
+`expiresAFailedLeadersPermitBeforeAnImmediateHandover`, which checks the successor's resend, and one test of `OperatorDecisionTest` waits a second longer for the listing. The stall every 600 s has no test.

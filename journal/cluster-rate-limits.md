@@ -28,6 +28,23 @@ coordinator renews valid shares and increases none. A planned change of leader t
 stops rate-limited requests for up to that long after the election. A coordinator that finds that it was paused starts
 that period again.
 
+## Three coordinators
+
+With one coordinator, the crash of its region stopped the growth of all shares for 2.6 s, just when thousands of [exposed calls](exposed-calls.md) needed status queries. A saturated coordinator would stop all rate-limited requests of the cluster.
+
+| Option | Finding |
+|---|---|
+| Grants in a shard's log | No recovery period, but a commit for each change of a share, and still one leader. Not built. |
+| A fixed part for each region | A failed region's third is lost for the whole outage. Not built. |
+| Grants from a majority of coordinators | Three holders with different majorities can get 1.5 times the limit. Not built. |
+| **The leaders of shards 0, 1 and 2 each divide a third** | Chosen. The parts are independent, so their sum needs no new proof. |
+
+In the 2 s after a takeover, the survivors' backlog gets 596 to 604 of 1,000 requests in the simulation, whichever server fails. Two further changes were needed. An idle holder got a quarter of the limit as spare share, and kept it
+for 2 s after its crash, so the spare share is now at most four times the demand. A server's queue held 0.25 s of the whole limit, which is 6 s of its share among 24 servers, so it now follows the share.
+`TaskIsolationTest` therefore sets a limit of 576 instead of 72 for the same queue of 20.
+
+The three leaders are usually, but not always, in different regions. It was not run on more than three servers.
+
 ## Results
 
 `ClusterRateLimitTest` simulates 60 s with round trips of 40 to 80 ms:

@@ -27,11 +27,22 @@ The scenario is [that of the takeover](takeover.md#the-port): about 500 exposed 
 The quota is the gain. The guess that waiting for queries and their backoff made the tail was not confirmed: the cap admits few queries, so `auto` already resends most calls,
 and the simulated providers answer a resend as soon as the first attempt ends.
 
-## What remains
+The faster quota moves about a second of a shard's normal work into the first second of its term.
 
-The p50 meets its target, and the p99 met it in two of three runs of A. With 400 samples the p99 is the fourth highest, so it varies widely.
+## The tail
 
-The tail probably belongs to the provider without deduplication, whose calls need a query. Region a also coordinated the rate limits, and a new coordinator raises no share for 2.6 s.
-A deduplicated call with a parallel call at that provider waits for it too. Neither cause was isolated.
+The p99 still missed its target in most crashes of region a, and met it in isolations of region b. Region a led shard 0, and so coordinated the rate limits. A deduplicated call's successor can also wait for a parallel call at the
+provider without deduplication, which only a status query settles. Three changes were measured together:
 
-The faster quota moves about a second of a shard's normal work into the first second of its term. Its effect on the peak call delay at full size is not measured.
+- [Three coordinators](cluster-rate-limits.md#three-coordinators), so that two thirds of the cap remain.
+- Calls that cannot be resent are queried oldest first. Newest first spent the first second's budget on calls that were in progress or never sent.
+- A call in progress is queried again after a sixth of its age, and at least 200 ms. The exponential backoff reached 3 s after five answers.
+
+At 6,000 calls/s on 2 cores a region, with caps of 125 queries a second. Times are p50/p99 in ms. The later build also has other changes to the workers.
+
+| Fault | Before: all | Before: with deduplication | After, one run: all | After: with deduplication |
+|---|---|---|---|---|
+| Crash of a | 428/4,522; 471/4,057 | 341/3,484; 398/2,937 | 647/2,640 | 571/2,047 |
+| Isolation of b | 617/2,010; 480/1,949 | 567/1,974; 414/1,518 | 679/2,697 | 610/2,038 |
+
+Every region's failure now costs a third of the cap for 2.6 s, instead of one region's costing most of it, so the isolation of b got worse. No query got a 429.

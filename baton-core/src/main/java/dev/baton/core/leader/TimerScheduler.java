@@ -139,7 +139,7 @@ final class TimerScheduler {
   private static boolean wakesTask(Timer timer, long nowMillis) {
     OpenStep step = findStep(timer);
     return step == null
-        || (step.getRecord().hasDueAtMillis() && step.getRecord().getDueAtMillis() <= nowMillis);
+        || step.getDueAtMillis() <= nowMillis;
   }
 
   /** Returns null for the timeout of the task. */
@@ -152,7 +152,7 @@ final class TimerScheduler {
   private boolean canPropose(Timer timer, long nowMillis) {
     OpenStep step = findStep(timer);
     if (context.state().areTimeoutsHeld(timer.getTask())
-        && (step == null || step.getRecord().getKind() != STEP_KIND_SLEEP)) {
+        && (step == null || step.getKind() != STEP_KIND_SLEEP)) {
       nextScanMillis = nowMillis + HELD_TIMER_SCAN_INTERVAL_MILLIS;
       return false;
     }
@@ -227,14 +227,14 @@ final class TimerScheduler {
   private void proposeStepTimer(OpenStep step, long nowMillis) {
     proposedSteps.add(step);
     context.proposals().addCommand(prepareCommand(step), result -> proposedSteps.remove(step));
-    if (step.getRecord().hasDueAtMillis() && step.getRecord().getDueAtMillis() <= nowMillis) {
+    if (step.getDueAtMillis() <= nowMillis) {
       dispatcher.endUnsentAttempt(step);
     }
   }
 
   private Command prepareCommand(OpenStep step) {
     boolean isSpeculative =
-        step.getRecord().getKind() == STEP_KIND_SLEEP
+        step.getKind() == STEP_KIND_SLEEP
             && owners.showSpeculativeResult(step, StepTransitions.SLEEP_RESULT);
     return Command.newBuilder()
         .setFireTimer(FireTimer.newBuilder().setStep(step.buildId()).setSpeculative(isSpeculative))
