@@ -11,7 +11,8 @@ held writes that had been given up. [That evidence could be missing](T-returned-
 - A shard's first leader starts a branch with a random ID. So does the first leader after a majority has rejoined, a loss was accepted or a disk was confirmed.
   The rejoining replicas save that cause as `LossTerms`, and their votes carry it, so every later election learns of it.
 - Two positions *conflict* if their lineages show that no log holds both. Replicas whose committed positions conflict ignore each other.
-- A replica that conflicts with a majority of the assigned voters stops, if those have joined, agree with each other and have a branch that it lacks. Its store is set aside, and it copies the shard again.
+- A replica that conflicts with a majority of the assigned voters stops, if those have joined, agree with each other and have committed a later branch. Its store is set aside, and it copies the shard again.
+- A replica that has seen a later committed branch ignores the peers that lack it too (`MissedBranch`). After a start with a marker, it first gives the voters time to show one (`StartCheck`).
 - A store that is ahead of its log becomes the snapshot at the start. It then is an ordinary copy, and the same rule judges it.
 - Empty logs are a loss, unless a majority saved `HardState.NEW_SHARD` when it created the cluster.
 
@@ -56,7 +57,7 @@ Four versions of 12 failed:
 | Rejoin after a missed branch | Real servers passed 3 of 3. But a rejoin needs every voter, so a shard stopped during another outage, in 3 of 40,000 seeds. |
 | Ignore the peers that lack the branch, and answer no lineage query | A given-up disk found no majority to yield to, in 1 of 40,000 seeds. The replica now answers such a peer. |
 
-The price of the fix is 3 s more for a restart while another voter is unreachable. The simulation does not return two markers, so only `ReturnedDiskTest` covers it.
+That fix was [reviewed and replaced](#review-of-the-start-check).
 
 The simulation had missed 11, because it returned one disk at a time, and I had taken any majority for current. The price of the fix: a disk that returns while another voter reboots waits for the operator, as in 0.1.0.
 Without markers, that looks the same as two returned disks beside a current one.
@@ -64,18 +65,60 @@ Without markers, that looks the same as two returned disks beside a current one.
 Another wrong guess: the rule that refuses a vote to a candidate that excludes a committed entry looked redundant, because the vote's own header deposes that candidate.
 Without it, a vote acknowledged an entry that the voter did not hold. It stayed.
 
+## Review of the start check
+
+The reviewer had written none of the rule, but wrote its replacement. **Nobody else has reviewed that.**
+
+| # | Defect | Found by | Change |
+|---|---|---|---|
+| 13 | **Acknowledged writes were lost.** The lost log has a branch of its own, as after a power loss between the backup and the restore. Two of its disks return with markers. Neither lineage descends from the other, so the current replica yielded to them. | Reading. Seed 61 fails with the old condition. | A branch has the time of its leader's wall clock, and at least that of its parent plus 1 ms. "Later" replaces "descends from" everywhere. |
+| 14 | The missed branch was forgotten 3 s after its holder's last message, so a restart of the current server freed the other two. | Reading. Seed 47 fails with a like condition. | Only the branch, or a rejoin of its holder without it, ends the state. |
+| 15 | The check ended with the start, so two servers that had never stopped kept their quorum while the current one talked to them. | Known | The rule holds at all times, and deposes a leader. |
+| 16 | **A history got a given-up event.** A store can hold events beyond its applied index. Such a store does not conflict, and supplied them to a backfill. | Reading, then `HistoryBackfillTest.copiesNoGivenUpEventBeyondAppliedIndexOfLaggingPeer`, which plants the event | After a loss, a peer supplies events only once its store has reached the requester's index. That can delay a copy by the 20 s between two saves. |
+| 17 | With dated branches, a [second cluster](N6.md) would be the later log, and stop the first. | Reasoning | The handshake refuses another cluster ID, and only assigned voters can show a missed branch. |
+
+The two sides of 13 are symmetric: one returned disk beside two current ones has the same lists. So only a clock can decide, or an operator in both cases. A wrong clock makes a single returned disk stop the shard
+until it is erased, or brings 13 back. Ancestors need no clock. The two conditions on answering a lineage query are gone, because an answer with an earlier branch convinces nobody.
+
+**The wait of 3 s** now applies only if no other voter is active. An active one has had its own check, so beside it a silent voter counts for the failure timeout. Dropping the wait there too was rejected:
+the active voter may be a lagging one that cannot reach the current server, while the returned disk can.
+
+The simulation now gives a majority its lost disks and markers in about one seed of ten (`ClusterLoss.returnMajority`). They reach the current servers within 2 s, or first elect a leader without them.
+In half of the runs the current servers then crash for 4 s. It excludes two cases that it found, both of which break the assumption on markers:
+
+- The returned disks await a branch, and start it while they are cut off (7 of 20,000 seeds, with the next case). They are then the later log.
+- They have committed nothing that conflicts, and so pass as lagging. The only current replica crashes before they have caught up (1 of 30,000).
+
+### On real servers
+
+Three servers with three shards, clients that write and read at every server, and a provider that records its calls.
+
+| Sequence | Before the review | After it |
+|---|---|---|
+| 13: two disks with a branch of their own return with their markers | The current server set all three shards aside: 137 reads missed acknowledged starts, and 491 returned given-up ones | Passes. Nothing is served, and `/readyz` names the conflict. |
+| The same, and the two are ready before a current server reaches them | Not run | Passes. They stop at the first contact. |
+| After each of those, the current server stops, and then one of the two restarts | Not run | No write is acknowledged. |
+| Two disks without such a branch, after an accepted loss, with an early and a late contact | Not run | Both pass. With the early one they had committed nothing that conflicts, and caught up as lagging disks. |
+| One disk with its marker on each server in turn; one while a peer is down | Passed earlier | Pass |
+| Time from listening to ready, for a restart while another region is down, three times | 3.3 to 3.5 s | 0.4 to 0.6 s |
+
+Two more runs failed through errors of the script. One erased two disks of a cluster that had recovered by itself, and one wrote a configuration with two regions.
+
 ## The first start
 
 Servers of one configuration file, all erased and reached by no member, have exactly the inputs of a first start ([N6](N6.md)). So only the file can make the difference, and the core cannot.
 What the core ensures is that creating a shard is a statement that a server saves once, and never an inference from empty logs. Two clusters that were created from one file
-have different first branches, and never exchange an entry.
+have different IDs, and refuse each other's connections.
+
+A mandatory flag for the first start was rejected. It breaks every procedure of 0.1.0, and protects nobody who leaves it in a unit file. `cluster_id` is the same statement in the other direction, and P7 assumes it.
 
 ## Limits
 
 - **A wrong marker is detected only by a conflict.** A replaced machine that returns with its marker is trusted if its copy merely lags, or if it meets only replicas that have not received the branch.
   The simulation showed the second case with a removed voter that had not been deleted yet, and now excludes both.
-- **A conflict without a majority needs an operator,** who erases the disk that was given up: for example a returned disk, a current one and an empty one. Two replaced machines that return with their markers are a quorum if the current server is silent for their first 3 s, or if their processes never stopped. They then serve their lost writes.
-  If they start a branch of their own, the current replica yields to them.
+- **A conflict without a majority needs an operator,** who erases the disk that was given up: for example a returned disk, a current one and an empty one. 
+- **Two replaced machines with their markers are a quorum until they hear from a current server.** Their inputs equal those of an ordinary partition, so no design can tell, and P7 assumes that it does not happen.
+  If they start a branch of their own meanwhile, the current replica yields to them.
 - **Until the branch is committed, a returned disk can still win.** No write has been acknowledged by then.
 - **Copies from both sides of a move that the membership has not recorded** can form two groups, whose quorums do not intersect. The side without a majority of the assigned voters is set aside
   once they exchange messages, with whatever it has acknowledged. One seed elected two such leaders. The seeds with a loss replace one voter at a time, and never restore a membership that is older than a log.
@@ -115,13 +158,26 @@ A seed takes about 16 ms on one core, so a million take over an hour on four. **
 | 442c20a | 0 to 119,999 | One elected two leaders after a restore across a pending move (see the limits). It passes without that check. |
 | d98c9679, with counterexample 11 fixed | 0 to 199,999 | All pass, with 83,200 losses of most disks, 171,340 copies set aside, and 16,663 erased by the operator. |
 
-With counterexample 12 fixed, seeds 0 to 39,999 pass.
+With counterexample 12 fixed, seeds 0 to 39,999 pass. With 13 to 15 fixed, seeds 30,000 to 49,999 pass, with 2,085 returns of a majority.
+Seed 5299 had shown an error of the simulation: a paused survivor received a snapshot, and gave up the only state.
 
 ### Mutations
 
 Of 147 mutations, 138 failed a seed. The search covered 2,500 to 3,000 seeds at 442c20a, **before the fix of counterexample 11**, which also changed the seeds' runs.
 † needed a longer search, and ‡ was measured after that fix; both searched only the seeds of a fitting kind. Of the 9 without a seed, 8 are rules of liveness.
-The other, the wait for a lease's extension, passed 600 seeds with tasks, whose faults do not seem to reach it. It failed a seed at commit 86bc872.
+The other, the wait for a lease's extension, passed 600 seeds with tasks.
+It needs a slow leader that is isolated while calls wait in its gateway, which is now a fault of its own. § marks what was measured after that, and after the review.
+The first version of that fault seemed to work, but its seed failed without the mutation too: the simulated operator had trusted a delivery deadline while two wall clocks jumped, which [no promise](../docs/promises.md#timers) covers.
+It now waits in those seeds, as it does for a frozen sender.
+
+| Rule without a seed | Why it is no rule of safety |
+|---|---|
+| A pre-vote counts only on a two-way link; a split vote is repeated without a stalled voter; a waiting candidate gives its pre-vote to a later log | They decide when a replica campaigns. The simulation makes replicas campaign at arbitrary times, and only votes elect. |
+| A leader without a quorum steps down | Such a leader commits nothing, confirms no read and renews no lease. |
+| A majority saves the commit of a change before it is reported | Without it, a rejoining replica can wait for a voter that has been deleted. It only asks more peers than it needs. |
+| A learner receives only committed entries | A learner is in no quorum. With a longer log it could refuse a vote that is needed later. |
+| An uncommitted removal of this replica is discarded | A replica that keeps it refuses votes and does not campaign. |
+| A witness sends no snapshot | The snapshot is committed, so no entry is lost or changed. The follower would give up a state that nobody can supply yet. |
 
 | Removed rule | Failing seed | Check |
 |---|---|---|
@@ -236,7 +292,13 @@ The other, the wait for a lease's extension, passed 600 seeds with tasks, whose 
 | Lineage: forwarded entries have the same lineage | 1227 | `LogMatching` |
 | Lineage: a copy yields only to a majority | 10 | `RetainedCopy` |
 | Lineage: a copy yields only to replicas that have joined | 14 ‡ | `RetainedCopy` |
-| Lineage: a copy does not yield to the log from which it has branched | 974 ‡ | `RetainedCopy` |
+| Lineage: a copy does not yield to the log from which it has branched | 55 § | `SurvivingEntries` |
+| Lineage: a copy does not yield to an earlier branch that it lacks | 61 § | `SurvivingEntries` |
+| Lineage: a replica with a marker waits for the other voters | 47 § | `SurvivingEntries` |
+| Lineage: only an active peer shortens the wait for a silent voter | 53 § | `SurvivingEntries` |
+| Lineage: a replica that has missed a branch ignores the peers that lack it too | 118 § | `SurvivingEntries` |
+| Lineage: a missed branch is remembered while its holder is silent | 47 § | `SurvivingEntries` |
+| Lineage: a missed branch ends when its holder rejoins without it (liveness) | Not run |  |
 | Lineage: a copy that conflicts with a majority is set aside (liveness) | 10 | `MoveLiveness` |
 | Lineage: a commit discards the entries that conflict with it | 23306 † | `LossRecoveryLiveness` |
 | Lineage: a lost assignment is ignored (liveness) | 46 | `LossRecoveryLiveness` |
@@ -270,5 +332,5 @@ The other, the wait for a lease's extension, passed 600 seeds with tasks, whose 
 | Tasks: a send needs a valid lease | 30 | `FENCING` |
 | Tasks: a new leader waits for the earlier leases | 26 | `FENCING` |
 | Tasks: a lease counts from the proposal | 30 | `FENCING` |
-| Tasks: a new leader waits for the lease's extension | **none** |  |
+| Tasks: a new leader waits for the lease's extension | 254 § | `FENCING` |
 | Tasks: a transfer revokes the unsent permits | 1 | `FENCING` |

@@ -53,7 +53,7 @@ Before that, a follower beyond its log limit refuses entries by design, as `Back
 ### Limits
 
 - Writes that were given up before the upgrade have no branch, and release 0.1.0's evidence is no longer read. Such a copy is detected only if it reaches the first branch's index.
-- A peer's store can hold events beyond its applied index. If those were given up, it can supply them to a backfill until its own replay has replaced them. No test shows this.
+- A peer's store could supply given-up events beyond its applied index. That is [fixed](lineage.md#review-of-the-start-check).
 - Nothing enforces `cluster_id`. A server only warns once its file lacks both the key and a member.
 
 ## Problem

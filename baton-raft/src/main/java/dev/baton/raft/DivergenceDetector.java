@@ -54,7 +54,7 @@ final class DivergenceDetector {
   }
 
   boolean hasDiverged() {
-    return answersByName.values().stream().anyMatch(this::hasMajority);
+    return !answersByName.isEmpty() && answersByName.values().stream().anyMatch(this::hasMajority);
   }
 
   /** Sends what is due, and returns whether it must be polled again after the next tick. */

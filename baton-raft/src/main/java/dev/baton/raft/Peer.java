@@ -18,6 +18,11 @@ final class Peer {
     FAILED
   }
 
+  /** The longest pause that a peer is granted, as a multiple of the failure timeout. */
+  private static final int MAX_PAUSE_FACTOR = 3;
+
+  private static final long PAUSE_RETENTION_MILLIS = 60_000;
+
   /** The caller's policy finds this server too slow to lead. */
   boolean isDistrusted;
 
@@ -30,6 +35,10 @@ final class Peer {
   /** Runs from the latest proof that the peer receives this server's envelopes. */
   private final Stopwatch sinceEcho;
 
+  /** Runs from the end of the last silence that passed as a failure, and was only a pause. */
+  private final Stopwatch sincePause;
+
+  private boolean hasPausedRepeatedly;
   private Health health = Health.ALIVE;
   private Envelope.Claims claims = new Envelope.Claims(0, Map.of());
   private long incarnation = -1;
@@ -42,6 +51,7 @@ final class Peer {
     this.name = name;
     this.server = server;
     sinceSend = new Stopwatch(server);
+    sincePause = new Stopwatch(server);
     sinceReceipt = Stopwatch.createStarted(server);
     sinceEcho = Stopwatch.createStarted(server);
   }
@@ -68,6 +78,9 @@ final class Peer {
   boolean recordEnvelope(Envelope envelope) {
     if (envelope.incarnation() == incarnation && envelope.sequence() <= receivedSequence) {
       return false;
+    }
+    if (envelope.incarnation() == incarnation) {
+      recordSilence();
     }
     incarnation = envelope.incarnation();
     receivedSequence = envelope.sequence();
@@ -120,7 +133,27 @@ final class Peer {
     return envelope;
   }
 
-  private boolean isSilentFor(long timeoutMillis) {
+  private void recordSilence() {
+    long timeoutMillis = server.options.failureTimeoutMillis();
+    if (sinceReceipt.hasReached(timeoutMillis)
+        && !sinceReceipt.hasReached(MAX_PAUSE_FACTOR * timeoutMillis)) {
+      hasPausedRepeatedly = !sincePause.isDue(PAUSE_RETENTION_MILLIS);
+      sincePause.restart();
+    }
+  }
+
+  /**
+   * An election costs about as much as such a pause, and its load causes the next one. See
+   * journal/K49-elections.md.
+   */
+  private long getTimeoutExtensionMillis() {
+    return hasPausedRepeatedly && !sincePause.isDue(PAUSE_RETENTION_MILLIS)
+        ? (MAX_PAUSE_FACTOR - 1) * server.options.failureTimeoutMillis()
+        : 0;
+  }
+
+  private boolean isSilentFor(long baseTimeoutMillis) {
+    long timeoutMillis = baseTimeoutMillis + getTimeoutExtensionMillis();
     // An echo suffers the jitter and loss of both directions, so its timeout is longer.
     return sinceReceipt.hasReached(timeoutMillis)
         || sinceEcho.hasReached(timeoutMillis + server.options.failureTimeoutMillis());

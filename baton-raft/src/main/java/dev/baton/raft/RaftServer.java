@@ -28,8 +28,11 @@ public final class RaftServer {
   /** The replicas with an input since their last poll. */
   private final Set<Replica> changedReplicas = new LinkedHashSet<>();
 
-  /** The replicas that wait for a timeout or a sync. No other is visited by a tick or a sync. */
+  /** The replicas that wait for a timeout. No other is visited by a tick. */
   private final Set<Replica> waitingReplicas = new LinkedHashSet<>();
+
+  /** The replicas with unsynced writes. No other is visited by a sync. */
+  private final Set<Replica> syncingReplicas = new LinkedHashSet<>();
 
   private final Map<Integer, Long> claimedTermByShard = new TreeMap<>();
   private Envelope.Claims claims;
@@ -86,6 +89,7 @@ public final class RaftServer {
     replica.markRemoved();
     changedReplicas.remove(replica);
     waitingReplicas.remove(replica);
+    syncingReplicas.remove(replica);
     updateClaim(shard, 0);
   }
 
@@ -109,6 +113,11 @@ public final class RaftServer {
   /** Returns whether {@code peerName} has not answered within the failure timeout. */
   public boolean hasFailed(String peerName) {
     return context.getPeer(peerName).hasFailed();
+  }
+
+  /** Sets the time of the next proposals. Unlike {@link #tick}, it visits no replica. */
+  public void advanceTime(long nowMillis) {
+    context.advanceTime(nowMillis);
   }
 
   /** Advances the timeouts. Call it several times in each heartbeat interval. */
@@ -157,7 +166,8 @@ public final class RaftServer {
   public void completeSync(long batchId) {
     checkArgument(batchId < context.openBatchId, "batchId=%s has not been flushed", batchId);
     context.recordSync(batchId);
-    changedReplicas.addAll(waitingReplicas);
+    changedReplicas.addAll(syncingReplicas);
+    syncingReplicas.clear();
   }
 
   /** Returns the writes, envelopes and events that the inputs since the last call have caused. */
@@ -167,6 +177,9 @@ public final class RaftServer {
         waitingReplicas.add(replica);
       } else {
         waitingReplicas.remove(replica);
+      }
+      if (replica.isAwaitingSync()) {
+        syncingReplicas.add(replica);
       }
       updateClaim(replica.getShard(), replica.getClaimedTerm());
     }

@@ -192,7 +192,7 @@ public final class Replica {
     }
   }
 
-  /** Produces the output, and returns whether the replica waits for a timeout or a sync. */
+  /** Produces the output, and returns whether the replica waits for a timeout. */
   boolean poll() {
     try {
       return !(state.role instanceof Stopped) && state.poll();
@@ -200,6 +200,10 @@ public final class Replica {
       state.stopReplica(new Event.ReplicaFailed(state.shard, e));
       return false;
     }
+  }
+
+  boolean isAwaitingSync() {
+    return state.isAwaitingSync();
   }
 
   /** Returns the term in which this replica leads or campaigns, or 0. */

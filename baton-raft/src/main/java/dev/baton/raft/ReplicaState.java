@@ -235,7 +235,11 @@ final class ReplicaState {
     }
     log.evictEntries();
     loader.discardLoadedEntries();
-    return needsTick || !arePromisesSynced() || log.hasUnsyncedWrites();
+    return needsTick;
+  }
+
+  boolean isAwaitingSync() {
+    return !arePromisesSynced() || log.hasUnsyncedWrites();
   }
 
   private boolean pollRole() {

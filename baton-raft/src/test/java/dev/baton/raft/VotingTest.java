@@ -2,11 +2,26 @@ package dev.baton.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class VotingTest {
+  @Test
+  void extendsFailureTimeoutForOneMinuteAfterSecondPauseOfPeer() {
+    var node = ScriptedReplica.startFollower(1, 1);
+    var failures = new ArrayList<Boolean>();
+
+    for (long gapMillis : List.of(10L, 10L, 10L, 61_000L)) {
+      node.advanceTime(gapMillis, "b");
+      node.advanceTime(900);
+      failures.add(node.server.hasFailed("b"));
+    }
+
+    assertThat(failures).containsExactly(true, true, false, true);
+  }
+
   private static final LogPosition LAST_POSITION = new LogPosition(2, 3);
 
   private final ScriptedReplica node = ScriptedReplica.startFollower(2, 1, 2, 2);

@@ -8,7 +8,6 @@ import dev.baton.protocol.LogEntry;
 import dev.baton.raft.Message;
 import dev.baton.replica.raft.EnvelopeSender;
 import dev.baton.replica.rpc.RpcMethod;
-import dev.baton.testsupport.ExpectedFailure;
 import dev.baton.transport.Lane;
 import java.io.IOException;
 import java.time.Duration;
@@ -166,7 +165,6 @@ class ReplicationTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure("K49")
   void stopsReplacingLeadersThatPauseRepeatedly() {
     var termsAfterPause = new ArrayList<Long>();
 

@@ -27,6 +27,8 @@ final class BatchWriter {
 
   private List<Write> pendingWrites = new ArrayList<>();
   private long pendingBatchId;
+  private long pendingDeadlineNanos;
+
   private CompletableFuture<Void> pendingEnd = new CompletableFuture<>();
   private long writtenBatchId = NO_BATCH;
   private CompletableFuture<Void> writeEnd = CompletableFuture.completedFuture(null);
@@ -42,13 +44,21 @@ final class BatchWriter {
     this.failureHandler = failureHandler;
   }
 
-  /** Must be called after each flush of the core, also without writes. */
-  void writeBatch(long batchId, List<Write> writes) {
+  /**
+   * Must be called after each flush of the core, also without writes.
+   *
+   * @param maxDelayNanos how long {@code writes} may wait for others that need a sync
+   */
+  void writeBatch(long batchId, List<Write> writes, long maxDelayNanos, long nowNanos) {
     if (!writes.isEmpty()) {
+      if (pendingWrites.isEmpty() || nowNanos + maxDelayNanos - pendingDeadlineNanos < 0) {
+        pendingDeadlineNanos = nowNanos + maxDelayNanos;
+      }
       pendingWrites.addAll(writes);
       pendingBatchId = batchId;
     }
-    if (writeEnd.isDone() && !pendingWrites.isEmpty()) {
+    if (writeEnd.isDone() && !pendingWrites.isEmpty() && nowNanos - pendingDeadlineNanos >= 0) {
+
       writtenBatchId = pendingBatchId;
       writeEnd = pendingEnd;
       var _ =
@@ -57,6 +67,13 @@ final class BatchWriter {
       pendingWrites = new ArrayList<>();
       pendingEnd = new CompletableFuture<>();
     }
+  }
+
+  /** Returns the earlier of {@code limitNanos} and the time at which delayed writes are due. */
+  long getDeadlineNanos(long limitNanos) {
+    return writeEnd.isDone() && !pendingWrites.isEmpty() && pendingDeadlineNanos - limitNanos < 0
+        ? pendingDeadlineNanos
+        : limitNanos;
   }
 
   /** Completes once every write so far is synced, has failed or was discarded. */

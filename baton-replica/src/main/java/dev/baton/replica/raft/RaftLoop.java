@@ -55,7 +55,6 @@ public final class RaftLoop implements Executor, Closeable {
           /* uncommittedBytes= */ 64 << 20,
           /* cachedBytes= */ 2 << 20);
 
-  private static final long TICK_INTERVAL_MILLIS = 10;
   private static final int MAX_INPUTS_PER_FLUSH = 256;
   private static final long MAX_QUEUED_BYTES = 256 << 20;
   private static final Duration FORMER_PEER_TIMEOUT = Duration.ofMinutes(1);
@@ -67,6 +66,7 @@ public final class RaftLoop implements Executor, Closeable {
   private final PeerTransport transport;
   private final EnvelopeSender sender;
   private final BatchWriter writer;
+  private final PassSchedule schedule = new PassSchedule();
   private final Queue<Runnable> inputs = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Map<Integer, RaftNode> nodesByShard = new HashMap<>();
@@ -75,11 +75,14 @@ public final class RaftLoop implements Executor, Closeable {
 
   private RaftServer server;
 
-  private long nextTickMillis = getNowMillis();
+  private volatile long nextTickNanos = System.nanoTime();
   private long nextCheckMillis = getNowMillis();
 
   // A server whose disk has stalled is silent, so that no election waits for its vote.
   private boolean isDiskStalled;
+
+  // False while the thread runs a pass or waits for its interval, after which it polls the queue.
+  private volatile boolean needsWakeUp;
 
   private volatile boolean isClosed;
 
@@ -101,6 +104,23 @@ public final class RaftLoop implements Executor, Closeable {
   public void execute(Runnable input) {
     if (!isClosed) {
       inputs.add(input);
+      wakeUp();
+    }
+  }
+
+  /** Like {@link #execute}, but a tick that is imminent takes the proposals of all threads. */
+  public void executeProposal(Runnable input) {
+    if (!isClosed) {
+      inputs.add(input);
+      if (!PassSchedule.isTickImminent(nextTickNanos, System.nanoTime())) {
+        wakeUp();
+      }
+    }
+  }
+
+  private void wakeUp() {
+    if (needsWakeUp) {
+      needsWakeUp = false;
       LockSupport.unpark(thread);
     }
   }
@@ -158,7 +178,7 @@ public final class RaftLoop implements Executor, Closeable {
 
   /** Makes the core's clock current. It counts as the time of the proposals so far. */
   void advanceTime() {
-    server.tick(getNowMillis());
+    server.advanceTime(getNowMillis());
   }
 
   boolean isDiskSlow() {
@@ -199,31 +219,46 @@ public final class RaftLoop implements Executor, Closeable {
 
   private void runUntilClosed() {
     while (!isClosed) {
+      needsWakeUp = false;
+      long startNanos = System.nanoTime();
+      int inputCount = 0;
       try {
-        Runnable input;
-        for (int count = 0;
-            count < MAX_INPUTS_PER_FLUSH && (input = inputs.poll()) != null;
-            count++) {
+
+        boolean isTickDue = startNanos - nextTickNanos >= 0;
+        if (isTickDue) {
+          nextTickNanos = schedule.getNextTickNanos(startNanos);
+        }
+        for (Runnable input;
+            inputCount < MAX_INPUTS_PER_FLUSH && (input = inputs.poll()) != null; ) {
+          inputCount++;
           input.run();
         }
-        tickIfDue();
+        if (isTickDue) {
+          runTick();
+        }
         flushOutput();
       } catch (RuntimeException | Error e) {
         failAllNodes(e);
       }
-      if (inputs.isEmpty()) {
-        LockSupport.parkNanos(MILLISECONDS.toNanos(nextTickMillis) - System.nanoTime());
+      if (inputCount < MAX_INPUTS_PER_FLUSH) {
+        awaitNextPass(
+            inputCount == 0 ? startNanos : schedule.finishPass(startNanos, System.nanoTime()));
       }
     }
   }
 
-  private void tickIfDue() {
-    long nowMillis = getNowMillis();
-    if (nowMillis < nextTickMillis) {
-      return;
+  private void awaitNextPass(long earliestNanos) {
+    long latestNanos = writer.getDeadlineNanos(nextTickNanos);
+    long nowNanos = System.nanoTime();
+    LockSupport.parkNanos(Math.min(earliestNanos - nowNanos, latestNanos - nowNanos));
+    needsWakeUp = true;
+    if (inputs.isEmpty() && !isClosed) {
+      LockSupport.parkNanos(latestNanos - System.nanoTime());
     }
-    nextTickMillis =
-        nowMillis + TICK_INTERVAL_MILLIS - Math.floorMod(nowMillis, TICK_INTERVAL_MILLIS);
+  }
+
+  private void runTick() {
+    long nowMillis = getNowMillis();
     isDiskStalled = log.isStalled();
     server.tick(nowMillis);
     sender.getPeerNames().forEach(this::logPeerHealth);
@@ -267,14 +302,25 @@ public final class RaftLoop implements Executor, Closeable {
 
   private void flushOutput() {
     Output output = server.flush();
-    writer.writeBatch(output.batchId(), output.writes());
+    long nowNanos = System.nanoTime();
+    writer.writeBatch(
+        output.batchId(),
+        output.writes(),
+        output.writes().stream().allMatch(this::isOwnAppend) ? schedule.getOwnWriteDelayNanos() : 0,
+        nowNanos);
     for (Write write : output.writes()) {
       RaftNode node = nodesByShard.get(write.shard());
       if (node != null && write instanceof Write.AppendEntries append) {
+        if (node.isLeading()) {
+          schedule.recordProposal(append.shard(), append.entries().getLast().index(), nowNanos);
+        }
         runForNode(node, target -> target.prefetchEntries(append.entries()));
       }
     }
     for (Event event : output.events()) {
+      if (event instanceof Event.EntriesCommitted committed) {
+        schedule.recordCommit(committed.shard(), committed.lastIndex(), nowNanos);
+      }
       RaftNode node = nodesByShard.get(event.shard());
       if (node != null) {
         runForNode(node, target -> target.handleEvent(event));
@@ -285,6 +331,11 @@ public final class RaftLoop implements Executor, Closeable {
         sender.sendEnvelope(envelope, getNowMillis());
       }
     }
+  }
+
+  private boolean isOwnAppend(Write write) {
+    RaftNode node = nodesByShard.get(write.shard());
+    return write instanceof Write.AppendEntries && node != null && node.isLeading();
   }
 
   /**

@@ -217,7 +217,7 @@ public final class RaftNode {
 
   public void proposeEntry(long term, LogEntry entry) {
     EntryPayload payload = EntryPayload.serializeEntry(entry);
-    submitToLeadership(current -> current.proposeEntry(term, payload));
+    loop.executeProposal(() -> runOnLeadership(current -> current.proposeEntry(term, payload)));
   }
 
   public CompletableFuture<Void> awaitReadIndex() {
@@ -225,7 +225,7 @@ public final class RaftNode {
   }
 
   public void transferLeadership(String nodeName) {
-    submitToLeadership(current -> current.startTransfer(nodeName));
+    loop.execute(() -> runOnLeadership(current -> current.startTransfer(nodeName)));
   }
 
   /** Ends a leadership, and acts as a witness in elections for {@code duration}. */
@@ -296,6 +296,10 @@ public final class RaftNode {
           }
         });
     return result;
+  }
+
+  boolean isLeading() {
+    return isLeading;
   }
 
   int getShard() {
@@ -486,15 +490,12 @@ public final class RaftNode {
                 });
   }
 
-  private void submitToLeadership(Consumer<Leadership> input) {
-    submitAction(
-        () -> {
-          Leadership current = leadership;
-          if (current != null) {
-            input.accept(current);
-            isLeading = current.isActive();
-          }
-        });
+  private void runOnLeadership(Consumer<Leadership> input) {
+    Leadership current = leadership;
+    if (current != null) {
+      loop.runForNode(this, _ -> input.accept(current));
+      isLeading = current.isActive();
+    }
   }
 
   private void submitInput(Consumer<Replica> input) {

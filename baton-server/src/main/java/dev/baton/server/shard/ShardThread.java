@@ -3,6 +3,7 @@ package dev.baton.server.shard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.core.port.BatchInterval;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -20,12 +21,6 @@ import org.slf4j.LoggerFactory;
  * worker connections' limits, the gateway's capacity and the journal's flow control.
  */
 final class ShardThread implements Executor, AutoCloseable {
-  /**
-   * The batching interval of log entries. An entry's CPU cost is nearly independent of its size,
-   * and a command waits half of this interval on average.
-   */
-  private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
-
   /** A wake-up costs more than most tasks, so a busy thread polls its queue instead. */
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
@@ -116,10 +111,9 @@ final class ShardThread implements Executor, AutoCloseable {
     }
   }
 
-  // All threads tick at the same instants, so their entries share an fsync and a socket write.
   private void runTick() {
     long nowNanos = System.nanoTime();
-    nextTickNanos = nowNanos + TICK_INTERVAL_NANOS - Math.floorMod(nowNanos, TICK_INTERVAL_NANOS);
+    nextTickNanos = BatchInterval.getNextTickNanos(nowNanos);
     isTickQueued = false;
     tickListeners.forEach(Runnable::run);
   }

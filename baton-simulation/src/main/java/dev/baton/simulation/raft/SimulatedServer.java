@@ -74,7 +74,7 @@ public final class SimulatedServer {
 
   /** Passes the current time to the core. It must be called from an input. */
   public void advanceTime() {
-    getRaft().tick(readClock());
+    getRaft().advanceTime(readClock());
   }
 
   Replica getReplica(int shard) {
@@ -261,7 +261,7 @@ public final class SimulatedServer {
 
   private void tick() {
     if (isRunning()) {
-      advanceTime();
+      getRaft().tick(readClock());
       emitOutput();
     }
   }

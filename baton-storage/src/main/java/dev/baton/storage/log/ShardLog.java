@@ -51,6 +51,9 @@ public final class ShardLog {
   private volatile RecoveryStatus recoveryStatus = RecoveryStatus.getDefaultInstance();
   private long firstLocationIndex;
 
+  /** A cache, which is cleared by any change of {@link #locations} except an append. */
+  private @Nullable EntryLocation oldestLocation;
+
   // The terms of committed entries that the log may not hold. An entry can be sent to a peer only
   // with the term of the one before it.
   private final NavigableMap<Long, Long> committedTermsByIndex = new TreeMap<>();
@@ -307,6 +310,9 @@ public final class ShardLog {
     int removedCount = countEntriesBefore(firstRetainedIndex);
     locations.subList(0, removedCount).clear();
     firstLocationIndex += removedCount;
+    if (removedCount > 0) {
+      oldestLocation = null;
+    }
     configurationsByIndex.headMap(firstRetainedIndex).clear();
     committedTermsByIndex.headMap(firstRetainedIndex - 1).clear();
   }
@@ -371,16 +377,21 @@ public final class ShardLog {
     recoveryStatus = recoveryStatus.toBuilder().setRecordsLost(true).build();
   }
 
-  // During a relocation the first entry is not the oldest one.
   synchronized long getRetainedPosition() {
-    return locations.stream().mapToLong(EntryLocation::position).min().orElse(Long.MAX_VALUE);
+    return locations.isEmpty() ? Long.MAX_VALUE : getOldestLocation().position();
   }
 
   synchronized long getRetainedUncompressedPosition() {
-    return locations.stream()
-        .mapToLong(EntryLocation::uncompressedPosition)
-        .min()
-        .orElse(Long.MAX_VALUE);
+    return locations.isEmpty() ? Long.MAX_VALUE : getOldestLocation().uncompressedPosition();
+  }
+
+  // During a relocation the first entry is not the oldest one.
+  private EntryLocation getOldestLocation() {
+    if (oldestLocation == null) {
+      oldestLocation =
+          Collections.min(locations, Comparator.comparingLong(EntryLocation::position));
+    }
+    return oldestLocation;
   }
 
   synchronized long getRetainedUncompressedBytes() {
@@ -490,6 +501,9 @@ public final class ShardLog {
     if (findEntry(record.index()) == null) {
       return;
     }
+    if (record.type() != type) {
+      oldestLocation = null;
+    }
     locations.set(
         (int) (record.index() - firstLocationIndex),
         new EntryLocation(
@@ -507,7 +521,11 @@ public final class ShardLog {
   }
 
   private void removeEntriesFrom(long index) {
-    locations.subList(countEntriesBefore(index), locations.size()).clear();
+    int retainedCount = countEntriesBefore(index);
+    if (retainedCount < locations.size()) {
+      locations.subList(retainedCount, locations.size()).clear();
+      oldestLocation = null;
+    }
     configurationsByIndex.tailMap(index).clear();
   }
 
