@@ -8,6 +8,7 @@ import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.TaskNotification;
+import dev.baton.protocol.WaitWithdrawal;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +40,21 @@ class QueuedSignalTest extends ShardFixture {
     assertThat(listSavedValues()).isEqualTo(values);
     assertThat(committedEntries).hasSize(entryCount + 1);
     assertThat(worker.getExecution(TASK_ID)).isEqualTo(firstExecution);
+  }
+
+  @Test
+  void replaysATaskWhoseWaitConsumesASignalBeforeItsWithdrawal() {
+    scheduleStep(TASK_ID, 0, buildSignalWait("wait-0"));
+    sendSignal("a", "1");
+
+    submitUpdate(
+        buildUpdate(TASK_ID, 1, buildSignalWait("wait-1")).toBuilder()
+            .addWithdrawnWaits(WaitWithdrawal.newBuilder().setStepIndex(0))
+            .build());
+    settle();
+
+    assertThat(listSavedValues()).containsExactly("1");
+    assertThat(worker.getExecution(TASK_ID)).isNotEqualTo(firstExecution);
   }
 
   @Test

@@ -74,6 +74,7 @@ public final class StepRules {
   public static boolean isEmptyUpdate(TaskUpdateOrBuilder update) {
     return update.getStepsCount() == 0
         && update.getLabelsCount() == 0
+        && update.getWithdrawnWaitsCount() == 0
         && !update.hasStateChange()
         && !update.hasLocalReport();
   }

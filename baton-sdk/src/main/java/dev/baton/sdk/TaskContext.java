@@ -167,7 +167,14 @@ public interface TaskContext {
     awaitAll(List.of(futures));
   }
 
-  /** Returns the step that completes first, with any outcome, and records that choice. */
+  /**
+   * Returns the step that completes first, with any outcome, and records that choice. The other
+   * steps continue, and can be awaited later.
+   *
+   * <p>A signal wait that has lost, and is not read, keeps no signal. It is withdrawn when the code
+   * starts another wait for the same signal, which then receives it, or when the task finishes. If
+   * the code awaits a withdrawn wait, that waits for the next signal, with its whole timeout.
+   */
   <F extends StepFuture<?>> F awaitAny(List<F> futures);
 
   default StepFuture<?> awaitAny(StepFuture<?>... futures) {

@@ -18,6 +18,7 @@ import dev.baton.sdk.TaskFailedException;
 import java.net.SocketTimeoutException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -37,6 +38,37 @@ class TaskRepairTest extends ServerTestBase {
     }
     return context.runEffect(
         "capture", EffectRequest.post("card", "/captures", price, Integer.class));
+  }
+
+  @Test
+  void statusShowsNoSuccessForASignalThatNoCodeRead() throws Exception {
+    InProcessCluster cluster = startCluster("a1", "b1", "c1");
+    BatonClient client = createClient(cluster, "a1", InProcessCluster.TIMEOUT);
+    client.startTask("trip", TYPE, 42);
+    client.signalTask("trip", "confirm", true);
+    client.signalTask("trip", "change", Map.of("seat", "12A", "result", 1));
+    try (var _ =
+        BatonWorker.builder(cluster.createEndpoint("a1", "worker"), "a")
+            .registerTaskType(
+                TYPE,
+                1,
+                Integer.class,
+                (context, amount) ->
+                    context
+                        .awaitAny(
+                            context.startSignalWait("confirm", "confirm", Boolean.class, null),
+                            context.startSignalWait(",\"result\":", "change", JsonNode.class, null))
+                        .getStepName())
+            .start()) {
+      assertThat(client.awaitResult("trip", String.class, InProcessCluster.TIMEOUT))
+          .isEqualTo("confirm");
+    }
+
+    JsonNode status =
+        JsonCodec.ENVELOPE.readTree(
+            ByteString.copyFromUtf8(cluster.fetchPath("c1", "/v1/tasks/trip").body()));
+    assertThat(status.at("/steps/1/result").toString())
+        .isEqualTo("{\"outcome\":\"not_applied\",\"interruption\":\"withdrawn\"}");
   }
 
   @Test

@@ -44,6 +44,7 @@ final class Cluster {
   final int oldEntryFormat;
   int sampleCount;
   int adoptionCount;
+  int requeuedSignalCount;
   Duration historyRetention = ID_RETENTION;
 
   Cluster(long seed, Simulation.Mode mode) {

@@ -32,6 +32,8 @@ import java.util.stream.IntStream;
 
 /** Checks the history of one finished task, event by event. */
 final class HistoryChecker {
+  private static final int NO_STEP = -1;
+
   private final List<StepDefinition> steps = new ArrayList<>();
   private final Map<Integer, StepResult> results = new HashMap<>();
   private final Cluster cluster;
@@ -40,6 +42,7 @@ final class HistoryChecker {
   private final boolean hasTermination;
   private final BitSet indexesAfterCancellation = new BitSet();
   private final Map<Integer, Integer> attemptCounts = new HashMap<>();
+  private int signalHolderIndex = NO_STEP;
   private boolean isCancelled;
   private boolean isTimedOut;
   private boolean isSkipped;
@@ -80,6 +83,7 @@ final class HistoryChecker {
       }
       case EFFECT_PROGRESSED -> checkLocalAttempt(event.getEffectProgressed());
       case COMPENSATION_SKIPPED -> checkSkip();
+      case WAIT_WITHDRAWN -> recordWithdrawal(event.getWaitWithdrawn().getStepIndex());
       case STEP_COMPLETED -> checkCompletion(event.getStepCompleted());
       case CANCEL_REQUESTED -> {
         checkCondition(event.getCancelRequested().getAttribution());
@@ -102,6 +106,23 @@ final class HistoryChecker {
       }
       default -> {}
     }
+  }
+
+  private void recordWithdrawal(int stepIndex) {
+    if (signalHolderIndex == stepIndex) {
+      signalHolderIndex = NO_STEP;
+      cluster.requeuedSignalCount++;
+    }
+  }
+
+  private void checkSignal(int stepIndex, StepResult result) {
+    String payload = TaskProgram.buildPayload(snapshot.getSummary().getTaskId());
+    Invariant.SINGLE_SIGNAL_DELIVERY.check(
+        signalHolderIndex == NO_STEP && result.getValue().toStringUtf8().equals(payload),
+        "step_index=%d received a changed signal, or one that another wait holds, in %s",
+        stepIndex,
+        snapshot);
+    signalHolderIndex = stepIndex;
   }
 
   private boolean hasOpenLocalStep() {
@@ -161,6 +182,9 @@ final class HistoryChecker {
         "step=%s started after the cancellation in %s",
         step.getName(),
         snapshot);
+    if (!step.getSignalName().isEmpty() && result.getOutcome() == OUTCOME_SUCCEEDED) {
+      checkSignal(completion.getStepIndex(), result);
+    }
     if (discardedIndexes.get(completion.getStepIndex())) {
       Invariant.SAFE_RESET.check(
           (completion.getAttemptCount() == 0 || step.getLocal())

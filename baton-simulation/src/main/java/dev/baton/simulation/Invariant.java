@@ -38,6 +38,8 @@ enum Invariant {
    * attempt, and later ones only of a step that it can compensate.
    */
   LOCAL_ATTEMPT,
+  /** A signal reaches a second wait only after the first is withdrawn, and with the same value. */
+  SINGLE_SIGNAL_DELIVERY,
   /** Only a failed compensation is skipped, and no attempt of it follows. */
   SAFE_SKIP,
   /** A terminated task has failed, and its state and steps stay as they are. */

@@ -190,6 +190,8 @@ final class ModelSession implements WorkerSession {
       } else if (event.hasEffectProgressed() && !execution.isLoaded) {
         EffectProgressed progress = event.getEffectProgressed();
         execution.unknownAttempts.replace(progress.getStepIndex(), progress.getAttempt());
+      } else if (event.hasWaitWithdrawn()) {
+        execution.withdrawnIndexes.set(event.getWaitWithdrawn().getStepIndex());
       } else if (event.hasStepCompleted()) {
         execution.addResult(event.getStepCompleted());
       }
@@ -211,6 +213,7 @@ final class ModelSession implements WorkerSession {
     private final TaskProgram program;
     private @Nullable KnownHistory known;
     private @Nullable KnownHistory adopted;
+    private final BitSet withdrawnIndexes = new BitSet();
     private BitSet discardedIndexes = new BitSet();
     private CompensationDecisions decisions = CompensationDecisions.NONE;
     private int scheduledCount;
@@ -311,6 +314,11 @@ final class ModelSession implements WorkerSession {
         if (!TaskProgram.isOldTask(id.getTaskId())) {
           update.putLabels(TaskProgram.STEP_LABEL, steps.get(position).getName());
         }
+        if (position > 0
+            && program.hasLostWait()
+            && !steps.get(position).getSignalName().isEmpty()) {
+          withdrawLostWait(update);
+        }
         if (steps.get(position).getLocal()) {
           requestedAttempts.put(scheduledCount, 1);
         }
@@ -331,6 +339,23 @@ final class ModelSession implements WorkerSession {
       // The protocol requires a worker to keep the notifications that it receives during a load.
       if (isEvicted && !outstandingLoads.contains(id) && requestedAttempts.isEmpty()) {
         executions.remove(id);
+      }
+    }
+
+    private void withdrawLostWait(TaskUpdate.Builder update) {
+      int stepIndex = discardedIndexes.nextClearBit(0);
+      StepResult result = results.get(stepIndex);
+      if (withdrawnIndexes.get(stepIndex)
+          || (result != null && result.getOutcome() != OUTCOME_SUCCEEDED)) {
+        return;
+      }
+      var withdrawal =
+          update
+              .addWithdrawnWaitsBuilder()
+              .setStepIndex(stepIndex)
+              .setSignalName(TaskProgram.SIGNAL_NAME);
+      if (result != null) {
+        withdrawal.setResult(result);
       }
     }
 

@@ -52,6 +52,7 @@ public final class Simulation {
       long repeatedLocalAttemptCount,
       int sampleCount,
       int adoptionCount,
+      int requeuedSignalCount,
       long expiredHistoryCount,
       long maxClockErrorMillis,
       long stateDigest) {}
@@ -175,6 +176,7 @@ public final class Simulation {
         cluster.localEffects.countRepeatedAttempts(),
         cluster.sampleCount,
         cluster.adoptionCount,
+        cluster.requeuedSignalCount,
         clients.getTaskIds().stream()
             .filter(taskId -> state.getTasks().findRetainedTask(taskId) == null)
             .filter(taskId -> !cluster.committedLog.isDeleted(taskId))

@@ -43,6 +43,7 @@ final class TaskProgram {
   private static final int STAGE_COUNT = 5;
 
   private final String taskId;
+  private final boolean hasLostWait;
   private final List<List<StepDefinition>> stages = new ArrayList<>();
 
   /** The steps that follow an interrupted stage, one at a time. */
@@ -55,9 +56,10 @@ final class TaskProgram {
     this.taskId = taskId;
     SplittableRandom random = new SplittableRandom(taskId.hashCode());
     int signalStageIndex = random.nextInt(2 * STAGE_COUNT);
+    hasLostWait = !isOldTask(taskId) && signalStageIndex > 1 && signalStageIndex < STAGE_COUNT;
     for (int stageIndex = 0; stageIndex < STAGE_COUNT; stageIndex++) {
       List<StepDefinition> stage = new ArrayList<>();
-      if (stageIndex == signalStageIndex) {
+      if (stageIndex == signalStageIndex || (stageIndex == 0 && hasLostWait)) {
         stage.add(
             StepDefinition.newBuilder()
                 .setKind(STEP_KIND_SIGNAL)
@@ -77,6 +79,11 @@ final class TaskProgram {
     if (!isOldTask(taskId) && random.nextBoolean()) {
       stopSteps.add(buildEffect(SimulatedProvider.Kind.PLAIN).setUninterruptible(true).build());
     }
+  }
+
+  /** The first step then waits for the signal and is never read, as if it had lost awaitAny. */
+  boolean hasLostWait() {
+    return hasLostWait;
   }
 
   static boolean isOldTask(String taskId) {
@@ -117,7 +124,7 @@ final class TaskProgram {
         steps.add(completeTemplate(template, steps.size(), resultHash));
       }
       boolean isStopping = false;
-      for (int index = firstIndex; index < steps.size(); index++) {
+      for (int index = Math.max(firstIndex, hasLostWait ? 1 : 0); index < steps.size(); index++) {
         StepResult result = results.get(index);
         if (result == null) {
           return new Evaluation(steps, null);

@@ -14,6 +14,7 @@ import dev.baton.protocol.ReleaseTask;
 import dev.baton.protocol.ResendEffect;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.RetryTask;
+import dev.baton.protocol.SignalReceived;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepId;
@@ -216,6 +217,13 @@ public final class TestTask {
   public List<String> getUnresolvedStepNames() {
     return shard.getTask(taskId).getUnresolvedEffectsList().stream()
         .map(EffectSummary::getStepName)
+        .toList();
+  }
+
+  /** Returns the name of each signal that was saved and that the task's code has not received. */
+  public List<String> getUnconsumedSignalNames() {
+    return UnconsumedSignals.listSignals(shard.getTask(taskId).getEventsList()).stream()
+        .map(SignalReceived::getName)
         .toList();
   }
 

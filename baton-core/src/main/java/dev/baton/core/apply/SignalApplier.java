@@ -1,5 +1,6 @@
 package dev.baton.core.apply;
 
+import static dev.baton.protocol.Interruption.INTERRUPTION_WITHDRAWN;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_LIMIT_EXCEEDED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_SIGNAL_CONFLICT;
 import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
@@ -18,6 +19,9 @@ import dev.baton.protocol.Limits;
 import dev.baton.protocol.QueuedSignal;
 import dev.baton.protocol.SignalReceived;
 import dev.baton.protocol.SignalTask;
+import dev.baton.protocol.StepResult;
+import dev.baton.protocol.WaitWithdrawal;
+import dev.baton.protocol.WaitWithdrawn;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,9 +79,12 @@ final class SignalApplier {
                         .setName(signal.getName())
                         .setSignalId(signal.getSignalId())));
     if (waitingStep == null) {
-      queueSignal(task, signal, sequence);
+      queueSignal(
+          task,
+          QueuedSignal.newBuilder().setName(signal.getName()).setSequence(sequence).build(),
+          signal.getValue());
     } else {
-      steps.completeStep(waitingStep, StepTransitions.buildValueResult(signal.getValue()));
+      steps.completeStep(waitingStep, buildResult(signal.getValue(), sequence));
     }
     return CommandResults.OK;
   }
@@ -98,11 +105,50 @@ final class SignalApplier {
           awaitedNames.contains(signal.getName()) ? findWaitingStep(task, signal.getName()) : null;
       if (step != null) {
         ByteString value = requireNonNull(takeQueuedSignal(task, signal.getName()));
-        steps.completeStep(step, StepTransitions.buildValueResult(value));
+        steps.completeStep(step, buildResult(value, Signals.getReceivedSequence(signal)));
         sequencesByStepIndex.put(step.getIndex(), signal.getSequence());
       }
     }
     return sequencesByStepIndex;
+  }
+
+  /** Returns false if a wait has completed that its worker takes for open, or is no signal wait. */
+  boolean canWithdrawWaits(Task task, List<WaitWithdrawal> withdrawals) {
+    for (WaitWithdrawal withdrawal : withdrawals) {
+      OpenStep step = findOpenStep(task, withdrawal);
+      boolean isValid =
+          withdrawal.hasResult()
+              ? step == null && withdrawal.getStepIndex() < task.getProgress().getStepCount()
+              : step != null && step.getKind() == STEP_KIND_SIGNAL;
+      if (!isValid) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Interrupts an open wait, or queues the signal that it has consumed. */
+  void withdrawWait(Task task, WaitWithdrawal withdrawal) {
+    int sequence =
+        state.appendEvent(
+            task,
+            HistoryEvent.newBuilder()
+                .setWaitWithdrawn(
+                    WaitWithdrawn.newBuilder().setStepIndex(withdrawal.getStepIndex())));
+    OpenStep step = findOpenStep(task, withdrawal);
+    if (step != null) {
+      steps.interruptStep(step, INTERRUPTION_WITHDRAWN);
+    } else if (withdrawal.hasResult()) {
+      // A result without a sequence precedes every signal that is queued.
+      queueSignal(
+          task,
+          QueuedSignal.newBuilder()
+              .setName(withdrawal.getSignalName())
+              .setSequence(sequence)
+              .setReceivedSequence(Math.max(1, withdrawal.getResult().getSignalSequence()))
+              .build(),
+          withdrawal.getResult().getValue());
+    }
   }
 
   /** Removes the oldest queued signal with this name and returns its value. */
@@ -127,21 +173,35 @@ final class SignalApplier {
   }
 
   /** A queued value counts toward the history's size, because it will become part of it. */
-  private void queueSignal(Task task, SignalTask signal, int sequence) {
+  private void queueSignal(Task task, QueuedSignal signal, ByteString value) {
     state
         .getTasks()
         .editProgress(task)
         .editMessage(
-            progress ->
-                progress.addQueuedSignals(
-                    QueuedSignal.newBuilder().setName(signal.getName()).setSequence(sequence)))
-        .addHistoryBytes(signal.getValue().size());
+            progress -> {
+              int index = progress.getQueuedSignalsCount();
+              while (index > 0
+                  && Signals.getReceivedSequence(progress.getQueuedSignals(index - 1))
+                      > Signals.getReceivedSequence(signal)) {
+                index--;
+              }
+              progress.addQueuedSignals(index, signal);
+            })
+        .addHistoryBytes(value.size());
     state
         .getAttachments()
         .putValue(
             task,
-            StateKeys.encodeSignalValueKey(task.getInstance(), sequence),
-            signal.getValue().toByteArray());
+            StateKeys.encodeSignalValueKey(task.getInstance(), signal.getSequence()),
+            value.toByteArray());
+  }
+
+  private StepResult buildResult(ByteString value, int receivedSequence) {
+    return Signals.buildResult(value, state.isBeforeFormat7() ? 0 : receivedSequence);
+  }
+
+  private @Nullable OpenStep findOpenStep(Task task, WaitWithdrawal withdrawal) {
+    return state.getTasks().findOpenStep(task.buildStepId(withdrawal.getStepIndex()));
   }
 
   private static @Nullable OpenStep findWaitingStep(Task task, String name) {

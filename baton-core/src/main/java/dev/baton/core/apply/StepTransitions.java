@@ -13,7 +13,6 @@ import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
 import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ProgressEditor;
@@ -51,10 +50,6 @@ public final class StepTransitions {
   StepTransitions(ShardState state, ApplyObserver observer) {
     this.state = state;
     this.observer = observer;
-  }
-
-  public static StepResult buildValueResult(ByteString value) {
-    return StepResult.newBuilder().setOutcome(OUTCOME_SUCCEEDED).setValue(value).build();
   }
 
   static StepResult buildInterruptedResult(Interruption interruption) {

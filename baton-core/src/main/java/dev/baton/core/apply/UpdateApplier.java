@@ -30,6 +30,7 @@ import dev.baton.protocol.StepRules;
 import dev.baton.protocol.StepScheduled;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.UpdateTask;
+import dev.baton.protocol.WaitWithdrawal;
 import dev.baton.protocol.wire.Slice;
 import dev.baton.protocol.wire.WireWriter;
 import java.util.Map;
@@ -87,6 +88,7 @@ final class UpdateApplier {
     UpdateTask command = update.getOtherFields();
     TaskUpdate changes = command.getUpdate();
     if (update.firstStepIndex != task.getProgress().getStepCount()
+        || !signals.canWithdrawWaits(task, changes.getWithdrawnWaitsList())
         || (changes.hasLocalReport()
             && !localEffects.applyReport(task, changes.getLocalReport()))) {
       steps.invalidateExecution(task);
@@ -103,6 +105,9 @@ final class UpdateApplier {
     task.setUpdateStamp(Messages.computeUpdateStamp(update.term, update.epoch));
     if (changes.getLabelsCount() > 0) {
       state.getTasks().putLabels(task, changes.getLabelsMap());
+    }
+    for (WaitWithdrawal withdrawal : changes.getWithdrawnWaitsList()) {
+      signals.withdrawWait(task, withdrawal);
     }
     long timerStartMillis = computeTimerStartMillis(task, update);
     for (StepView step : update.steps) {
@@ -282,7 +287,7 @@ final class UpdateApplier {
         definition.kind == STEP_KIND_SIGNAL && state.isFormat3()
             ? signals.takeQueuedSignal(task, definition.signalName.decodeText())
             : null;
-    return value == null ? null : StepTransitions.buildValueResult(value);
+    return value == null ? null : Signals.buildResult(value, 0);
   }
 
   private static boolean isInterrupted(Task task, StepView definition) {

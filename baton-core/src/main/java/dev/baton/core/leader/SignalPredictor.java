@@ -4,7 +4,7 @@ import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import dev.baton.core.apply.StepTransitions;
+import dev.baton.core.apply.Signals;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.ExecutionId;
@@ -24,7 +24,7 @@ final class SignalPredictor {
   private record WaitKey(ExecutionId execution, String signalName) {}
 
   // Invariant: the nth of these waits consumes the nth queued signal of its name, unless a command
-  // interrupts the task first.
+  // interrupts the task first, or a withdrawal queues an earlier signal again.
   private final Multiset<WaitKey> proposedWaits = HashMultiset.create();
   private final ShardState state;
   private final OwnerNotifier owners;
@@ -49,13 +49,16 @@ final class SignalPredictor {
       QueuedSignal signal = findQueuedSignal(task, step.getSignalName(), earlierWaitCount);
       if (signal == null
           || update.hasStateChange()
+          || update.getWithdrawnWaitsCount() > 0
           || task.isStopping()
           || state.isBeforeFormat7()) {
         continue;
       }
       int stepIndex = update.getFirstStepIndex() + offset;
       StepResult result =
-          StepTransitions.buildValueResult(state.getAttachments().readSignalValue(task, signal));
+          Signals.buildResult(
+              state.getAttachments().readSignalValue(task, signal),
+              Signals.getReceivedSequence(signal));
       if (owners.showSpeculativeResult(task, stepIndex, result)) {
         if (sequencesByStepIndex.isEmpty()) {
           sequencesByStepIndex = new HashMap<>();

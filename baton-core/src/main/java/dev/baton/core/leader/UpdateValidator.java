@@ -21,6 +21,7 @@ import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.WaitWithdrawal;
 import dev.baton.protocol.plan.Plan;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,13 @@ final class UpdateValidator {
       String error = LabelRules.findError(label.getKey(), label.getValue());
       if (error != null) {
         return error;
+      }
+    }
+    for (WaitWithdrawal withdrawal : update.getWithdrawnWaitsList()) {
+      if (withdrawal.getSignalNameBytes().size() > Limits.MAX_NAME_BYTES
+          || withdrawal.getResult().getValue().size() > Limits.MAX_PAYLOAD_BYTES) {
+        return "The signal of the withdrawn wait with step_index=%d exceeds a limit."
+            .formatted(withdrawal.getStepIndex());
       }
     }
     if (update.hasLocalReport()) {

@@ -74,6 +74,7 @@ public final class ResetPlanner {
       case STEP_COMPLETED -> addCompletion(event.getStepCompleted());
       case STEPS_DISCARDED -> addReset(event.getStepsDiscarded());
       case EFFECT_CONFLICTED -> addConflict(event.getEffectConflicted().getStepIndex());
+      case WAIT_WITHDRAWN -> refusalsByIndex.remove(event.getWaitWithdrawn().getStepIndex());
       default -> {}
     }
   }

@@ -13,6 +13,7 @@ import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskState;
+import dev.baton.protocol.WaitWithdrawal;
 import dev.baton.sdk.legacy.ReplayedSetOrder;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -284,6 +285,21 @@ final class Execution {
     updates.addStep(steps.getStepCount(), definition);
     restartCodeTimeout();
     return steps.addNewStep(definition);
+  }
+
+  /** Withdraws a signal wait, unless it has ended without a signal. */
+  synchronized void withdrawWait(Step step, String signalName) {
+    checkNotEnded();
+    if (step.isWithdrawn() || (step.isCompleted() && !step.hasSucceeded())) {
+      return;
+    }
+    WaitWithdrawal.Builder withdrawal =
+        WaitWithdrawal.newBuilder().setStepIndex(step.getIndex()).setSignalName(signalName);
+    if (step.isCompleted()) {
+      withdrawal.setResult(step.getResult());
+    }
+    updates.addWithdrawal(steps.getStepCount(), withdrawal.build());
+    step.markWithdrawn();
   }
 
   synchronized void putLabel(String key, String value) {

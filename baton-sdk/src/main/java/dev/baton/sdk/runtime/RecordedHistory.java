@@ -98,6 +98,8 @@ final class RecordedHistory {
             applyConflict(
                 event.getEffectConflicted(),
                 stepsByIndex.get(event.getEffectConflicted().getStepIndex()));
+        case WAIT_WITHDRAWN ->
+            stepsByIndex.get(event.getWaitWithdrawn().getStepIndex()).markWithdrawn();
         case CANCEL_REQUESTED -> {
           if (compensationReason == null) {
             stateAfterCompensations = TaskState.TASK_STATE_CANCELLED;
@@ -146,6 +148,12 @@ final class RecordedHistory {
 
   boolean hasStep(String stepName) {
     return stepsByName.containsKey(stepName);
+  }
+
+  /** Returns the index of an unmatched step, or the highest value if there is none of this name. */
+  int findStepIndex(String stepName) {
+    RecordedStep recorded = stepsByName.get(stepName);
+    return recorded == null ? Integer.MAX_VALUE : recorded.step().getIndex();
   }
 
   @Nullable RecordedStep takeStep(String stepName) {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ class ReplayingContext implements TaskContext {
   private final StepScheduler scheduler;
   private final RecordedHistory history;
   private final LocalStepRunner localSteps;
+  private final SignalWaits signalWaits;
   private final CompensationStack compensations;
   private final Supplier<CompensationRunner> compensationRunner;
   private final InstantSource clock;
@@ -65,6 +67,7 @@ class ReplayingContext implements TaskContext {
       StepScheduler scheduler,
       RecordedHistory history,
       LocalStepRunner localSteps,
+      SignalWaits signalWaits,
       CompensationStack compensations,
       Supplier<CompensationRunner> compensationRunner,
       InstantSource clock) {
@@ -74,6 +77,7 @@ class ReplayingContext implements TaskContext {
     this.compensationRunner = compensationRunner;
     this.clock = clock;
     this.localSteps = localSteps;
+    this.signalWaits = signalWaits;
     shared = new SharedState();
     shared.labelKeys = history.getStartLabelKeys();
     scope = null;
@@ -86,6 +90,7 @@ class ReplayingContext implements TaskContext {
     compensationRunner = parent.compensationRunner;
     clock = parent.clock;
     localSteps = parent.localSteps;
+    signalWaits = parent.signalWaits;
     shared = parent.shared;
     this.scope = scope;
   }
@@ -222,50 +227,62 @@ class ReplayingContext implements TaskContext {
 
   @Override
   public <T> T awaitSignal(String signalName, Class<T> valueType, @Nullable Duration timeout) {
-    return startSignalStep(generateStepName("", signalName), signalName, valueType, timeout).get();
+    StepDefinition definition =
+        defineWait(generateStepName("", signalName), signalName, valueType, timeout);
+    return signalWaits.scheduleWait(definition, valueType).get();
   }
 
   @Override
   public <T> StepFuture<T> startSignalWait(
       String stepName, String signalName, Class<T> valueType, @Nullable Duration timeout) {
-    return startSignalStep(qualifyName(stepName), signalName, valueType, timeout);
+    return signalWaits.startWait(
+        defineWait(qualifyName(stepName), signalName, valueType, timeout), valueType);
   }
 
-  private <T> StepFuture<T> startSignalStep(
-      String stepName, String signalName, Class<T> valueType, @Nullable Duration timeout) {
+  private StepDefinition defineWait(
+      String stepName, String signalName, Class<?> valueType, @Nullable Duration timeout) {
     StepRules.checkName(signalName);
     Payloads.checkType(valueType);
-    return startStep(
-        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_SIGNAL, timeout)
-            .setSignalName(signalName),
-        valueType);
+    return StepDefinitions.createStep(stepName, StepKind.STEP_KIND_SIGNAL, timeout)
+        .setSignalName(signalName)
+        .setUninterruptible(shared.isUninterruptible)
+        .build();
   }
 
   @Override
   public void awaitAll(List<? extends StepFuture<?>> futures) {
-    scheduler.awaitAll(listSteps(futures));
-    futures.forEach(future -> unwrapFuture(future).awaitSuccess());
+    forEachWait(futures, SignalWaits.Wait::markRead);
+    scheduler.awaitAll(listSteps(futures, SignalWaits.AFTER_HISTORY));
+    futures.forEach(future -> unwrapFuture(future, SignalWaits.AFTER_HISTORY).awaitSuccess());
   }
 
   @Override
   public <F extends StepFuture<?>> F awaitAny(List<F> futures) {
     checkArgument(!futures.isEmpty(), "awaitAny requires at least one future");
-    List<Step> steps = listSteps(futures);
     String stepName = generateStepName(GENERATED_NAME_PREFIX, "await-any");
+    forEachWait(futures, SignalWaits.Wait::markAwaited);
+    List<Step> steps = listSteps(futures, history.findStepIndex(stepName));
     scheduler.awaitCondition(() -> steps.stream().anyMatch(Step::isCompleted));
     String winnerName =
         scheduler.recordValue(
             stepName,
             String.class,
-            () -> scheduler.getExecution().findFirstCommitted(steps).getName());
-    return futures.stream()
-        .filter(future -> future.getStepName().equals(winnerName))
-        .findFirst()
-        .orElseThrow(
             () ->
-                scheduler.suspendAfterMismatch(
-                    "step \"%s\" recorded the winner \"%s\", which is not among the futures"
-                        .formatted(stepName, winnerName)));
+                futures
+                    .get(steps.indexOf(scheduler.getExecution().findFirstCommitted(steps)))
+                    .getStepName());
+    F winner =
+        futures.stream()
+            .filter(future -> future.getStepName().equals(winnerName))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    scheduler.suspendAfterMismatch(
+                        "step \"%s\" recorded the winner \"%s\", which is not among the futures"
+                            .formatted(stepName, winnerName)));
+    forEachWait(List.of(winner), SignalWaits.Wait::markRead);
+    forEachWait(futures, SignalWaits.Wait::markLost);
+    return winner;
   }
 
   @Override
@@ -390,11 +407,24 @@ class ReplayingContext implements TaskContext {
             List.of(effectName, prefix + baseName), 1, Integer::sum));
   }
 
-  private List<Step> listSteps(List<? extends StepFuture<?>> futures) {
-    return futures.stream().map(future -> unwrapFuture(future).step()).toList();
+  private static void forEachWait(
+      List<? extends StepFuture<?>> futures, Consumer<SignalWaits.Wait<?>> action) {
+    for (StepFuture<?> future : futures) {
+      if (future instanceof SignalWaits.Wait<?> wait) {
+        action.accept(wait);
+      }
+    }
   }
 
-  private ScheduledStep<?> unwrapFuture(StepFuture<?> future) {
+  /** Returns the steps that stand for {@code futures} at {@code stepIndex}. */
+  private List<Step> listSteps(List<? extends StepFuture<?>> futures, int stepIndex) {
+    return futures.stream().map(future -> unwrapFuture(future, stepIndex).step()).toList();
+  }
+
+  private ScheduledStep<?> unwrapFuture(StepFuture<?> future, int stepIndex) {
+    if (future instanceof SignalWaits.Wait<?> wait && wait.getScheduler().equals(scheduler)) {
+      return wait.renewIfWithdrawn(stepIndex);
+    }
     if (future instanceof ScheduledStep<?> scheduled && scheduled.scheduler().equals(scheduler)) {
       return scheduled;
     }

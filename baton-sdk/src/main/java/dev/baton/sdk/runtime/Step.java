@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A scheduled step. Once its result is committed, only futures and compensations retain it. */
 final class Step {
   private final String name;
+  private final int index;
   private final long earliestEndNanos;
   private final boolean isLocal;
   private volatile @Nullable StepResult result;
@@ -20,12 +21,14 @@ final class Step {
   private final boolean isForwardEffect;
   private final boolean isCompensation;
   private boolean isCompensable;
+  private boolean isWithdrawn;
   private volatile boolean isDetached;
   private volatile boolean isDeferred;
   private final @Nullable LocalEffect localEffect;
 
   Step(StepDefinition definition, int index) {
     name = definition.getName();
+    this.index = index;
     isLocal = definition.getKind() == StepKind.STEP_KIND_LOCAL || definition.getLocal();
     localEffect = definition.getLocal() ? new LocalEffect(index) : null;
     long sleepMillis =
@@ -37,6 +40,19 @@ final class Step {
 
   String getName() {
     return name;
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  /** During a replay, the withdrawal may follow the code's position. */
+  boolean isWithdrawn() {
+    return isWithdrawn;
+  }
+
+  void markWithdrawn() {
+    isWithdrawn = true;
   }
 
   /** An estimate for eviction only: a replayed sleep counts from its replay. */

@@ -26,6 +26,7 @@ final class TaskRunner {
   private final ReplayFailures replayFailures;
   private final StepScheduler scheduler;
   private final LocalStepRunner localSteps;
+  private final SignalWaits signalWaits;
   private final CompensationStack compensations;
 
   /** Null until a compensation is due, which most tasks never have. */
@@ -37,6 +38,7 @@ final class TaskRunner {
     this.history = history;
     scheduler = new StepScheduler(execution, history, replayFailures);
     localSteps = new LocalStepRunner(scheduler);
+    signalWaits = new SignalWaits(scheduler, history);
     compensations = new CompensationStack();
     if (history.getCompensationReason() == null) {
       scheduler.setWaitListener(compensations::dropCompletedEffects);
@@ -50,7 +52,13 @@ final class TaskRunner {
       return bindInput(
           registry.getRegistration(history.takeTaskType()),
           new ReplayingContext(
-              scheduler, history, localSteps, compensations, this::getCompensationRunner, clock),
+              scheduler,
+              history,
+              localSteps,
+              signalWaits,
+              compensations,
+              this::getCompensationRunner,
+              clock),
           inputStrings);
     } catch (Throwable e) {
       return () -> reportEnding(null, e);
@@ -82,6 +90,7 @@ final class TaskRunner {
       StateChanged ending = decideEnding(result, failure);
       if (ending != null) {
         scheduler.requireReplayComplete("finished");
+        signalWaits.withdrawLostWaits();
         execution.finish(ending);
       }
     } catch (Throwable e) {

@@ -11,6 +11,7 @@ import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.WaitWithdrawal;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.sdk.mapping.ValueMapping;
 import java.util.List;
@@ -86,6 +87,14 @@ final class UpdateBuffer {
     byteCount += report.getSerializedSize();
   }
 
+  void addWithdrawal(int stepCount, WaitWithdrawal withdrawal) {
+    if (byteCount + withdrawal.getSerializedSize() > Limits.MAX_UPDATE_BYTES) {
+      flush();
+    }
+    openUpdate(stepCount).addWithdrawnWaits(withdrawal);
+    byteCount += withdrawal.getSerializedSize();
+  }
+
   void putLabel(int stepCount, String key, String value) {
     openUpdate(stepCount).putLabels(key, value);
   }
@@ -132,7 +141,7 @@ final class UpdateBuffer {
 
   void dropSteps() {
     if (update != null) {
-      update.clearSteps();
+      update.clearSteps().clearWithdrawnWaits();
     }
   }
 

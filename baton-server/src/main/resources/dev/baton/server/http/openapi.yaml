@@ -874,7 +874,7 @@ components:
       required: [outcome]
       properties:
         outcome: {$ref: "#/components/schemas/Outcome"}
-        interruption: {type: string, enum: [step_timeout, task_stopping, task_reset]}
+        interruption: {type: string, enum: [step_timeout, task_stopping, task_reset, withdrawn]}
         status_code: {type: integer}
         content_type: {type: string}
         body: {description: Any JSON value., nullable: true}

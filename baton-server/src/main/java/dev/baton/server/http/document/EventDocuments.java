@@ -53,7 +53,7 @@ public final class EventDocuments {
         json.writeStringField("compensated_step", event.getCompensationSkipped().getStepName());
         json.writeAttribution("requested_by", event.getCompensationSkipped().getAttribution());
       }
-      case KIND_NOT_SET -> {}
+      case WAIT_WITHDRAWN, KIND_NOT_SET -> {}
     }
   }
 
@@ -64,6 +64,7 @@ public final class EventDocuments {
       case STEP_COMPLETED -> event.getStepCompleted().getStepIndex();
       case EFFECT_PROGRESSED -> event.getEffectProgressed().getStepIndex();
       case EFFECT_CONFLICTED -> event.getEffectConflicted().getStepIndex();
+      case WAIT_WITHDRAWN -> event.getWaitWithdrawn().getStepIndex();
       default -> NO_STEP;
     };
   }

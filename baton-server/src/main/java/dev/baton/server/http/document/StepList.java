@@ -22,11 +22,15 @@ record StepList(boolean includePayloads, List<Entry> entries) {
   private static final ByteString DISCARDED_PREFIX =
       ByteString.copyFromUtf8("{\"discarded\":true,");
 
+  private static final String RESULT_FIELD = ",\"result\":";
+  private static final String WITHDRAWN_RESULT =
+      "{\"outcome\":\"not_applied\",\"interruption\":\"withdrawn\"}";
+
   private sealed interface Entry {}
 
   private record Open(StepView step) implements Entry {}
 
-  /** Only a conflict changes a completed step, so {@code object} is rendered without it. */
+  /** A conflict can be acknowledged, so {@code object} is rendered without it. */
   private record Completed(ByteString object, boolean isConflicted) implements Entry {}
 
   static StepList createEmpty(boolean includePayloads) {
@@ -92,8 +96,17 @@ record StepList(boolean includePayloads, List<Entry> entries) {
       case Open(StepView step) -> new Open(step.applyEvent(event));
       case Completed(ByteString object, _) when event.hasEffectConflicted() ->
           new Completed(object, !event.getEffectConflicted().getAcknowledged());
+      case Completed(ByteString object, _) when event.hasWaitWithdrawn() ->
+          new Completed(markWithdrawn(object), false);
       case Completed completed -> completed;
     };
+  }
+
+  /** The result is a step's last field, and a JSON string cannot contain its unescaped name. */
+  private static ByteString markWithdrawn(ByteString object) {
+    String json = object.toStringUtf8();
+    return ByteString.copyFromUtf8(
+        json.substring(0, json.indexOf(RESULT_FIELD)) + RESULT_FIELD + WITHDRAWN_RESULT + "}");
   }
 
   /** A reset completes every step that it discards, and its range can include an earlier one's. */

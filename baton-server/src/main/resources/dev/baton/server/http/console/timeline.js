@@ -31,6 +31,7 @@ const DESCRIPTIONS = {
   cancel_requested: (event) => event.timed_out && "The task's timeout expired.",
   state_changed: renderStepState,
   compensation_skipped: (event) => `Step ${event.compensated_step} was reversed by hand.`,
+  wait_withdrawn: () => "The task did not read this wait. A signal that it consumed is queued again.",
   steps_discarded: (event) =>
     `A reset discarded the last ${event.end_step_index - event.first_step_index} steps.`,
   effect_conflicted: (event) =>

@@ -1,0 +1,123 @@
+package dev.baton.sdk.runtime;
+
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepRules;
+import dev.baton.sdk.StepFuture;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The signal waits of one execution.
+ *
+ * <p>A wait that has lost {@code awaitAny} stays open, because the code may still await it. It is
+ * withdrawn when the code starts another wait for its signal, or finishes. If the code awaits it
+ * after that, it is renewed as a new step.
+ */
+final class SignalWaits {
+  private static final String RENEWAL_PREFIX = "baton:renewed:";
+
+  /** The step index of code that is not inside a recorded {@code awaitAny}. */
+  static final int AFTER_HISTORY = Integer.MAX_VALUE;
+
+  /** The future of a wait and of its renewals. */
+  final class Wait<T> implements StepFuture<T> {
+    private final StepDefinition definition;
+    private ScheduledStep<T> current;
+    private int renewalCount;
+    private boolean isRead;
+
+    private Wait(StepDefinition definition, ScheduledStep<T> current) {
+      this.definition = definition;
+      this.current = current;
+    }
+
+    @Override
+    public String getStepName() {
+      return definition.getName();
+    }
+
+    @Override
+    public T get() {
+      markRead();
+      return renewIfWithdrawn(AFTER_HISTORY).get();
+    }
+
+    @Override
+    public void detach() {}
+
+    StepScheduler getScheduler() {
+      return scheduler;
+    }
+
+    /** Keeps the wait from being withdrawn while the code awaits it. */
+    void markAwaited() {
+      scheduler.checkCaller();
+      lostWaits.remove(this);
+    }
+
+    void markRead() {
+      markAwaited();
+      isRead = true;
+    }
+
+    void markLost() {
+      if (!isRead && !lostWaits.contains(this)) {
+        lostWaits.add(this);
+      }
+    }
+
+    /**
+     * Returns the step that stands for this wait at {@code stepIndex}. The history shows that a
+     * wait was withdrawn before a recorded step by a renewal that precedes that step.
+     */
+    ScheduledStep<T> renewIfWithdrawn(int stepIndex) {
+      while (current.step().isWithdrawn()) {
+        String name = StepRules.deriveName(RENEWAL_PREFIX, getStepName(), renewalCount + 1);
+        if (history.findStepIndex(name) > stepIndex) {
+          break;
+        }
+        renewalCount++;
+        current = scheduleWait(definition.toBuilder().setName(name).build(), current.valueType());
+      }
+      return current;
+    }
+
+    private void withdraw() {
+      scheduler.getExecution().withdrawWait(current.step(), definition.getSignalName());
+    }
+  }
+
+  private final StepScheduler scheduler;
+  private final RecordedHistory history;
+  private final List<Wait<?>> lostWaits = new ArrayList<>();
+
+  SignalWaits(StepScheduler scheduler, RecordedHistory history) {
+    this.scheduler = scheduler;
+    this.history = history;
+  }
+
+  <T> Wait<T> startWait(StepDefinition definition, Class<T> valueType) {
+    return new Wait<>(definition, scheduleWait(definition, valueType));
+  }
+
+  /** A recorded wait withdraws nothing: the history has the withdrawals that preceded it. */
+  <T> ScheduledStep<T> scheduleWait(StepDefinition definition, Class<T> valueType) {
+    Step step = scheduler.matchRecordedStep(definition);
+    for (var iterator = lostWaits.iterator(); iterator.hasNext(); ) {
+      Wait<?> wait = iterator.next();
+      if (wait.definition.getSignalName().equals(definition.getSignalName())) {
+        iterator.remove();
+        if (step == null) {
+          wait.withdraw();
+        }
+      }
+    }
+    return new ScheduledStep<>(
+        scheduler, step == null ? scheduler.getExecution().addStep(definition) : step, valueType);
+  }
+
+  /** Called when the task finishes, so that its status shows no unread signal as received. */
+  void withdrawLostWaits() {
+    lostWaits.forEach(Wait::withdraw);
+  }
+}
