@@ -84,16 +84,7 @@ public final class EffectKeys {
 
     /** The prefix is the text's length in UTF-16. */
     private void putText(Slice text) {
-      int charCount = text.getLength();
-      for (int index = 0; index < text.getLength(); index++) {
-        byte unit = text.getArray()[text.getOffset() + index];
-        if ((unit & 0xc0) == 0x80) {
-          charCount--; // A continuation byte.
-        } else if ((unit & 0xf8) == 0xf0) {
-          charCount++; // The first byte of a surrogate pair.
-        }
-      }
-      input.putInt(charCount).put(text.getArray(), text.getOffset(), text.getLength());
+      input.putInt(text.countChars()).put(text.getArray(), text.getOffset(), text.getLength());
     }
   }
 

@@ -170,11 +170,8 @@ final class CallApplier {
     if (state.isProviderPaused(command.getProvider()) == command.getPaused()) {
       return CommandResults.DUPLICATE;
     }
-    if (command.getPaused()) {
-      state.editRecord().putPausedProviders(command.getProvider(), command.getAttribution());
-    } else {
-      state.editRecord().removePausedProviders(command.getProvider());
-    }
+    state.setProviderPaused(
+        command.getProvider(), command.getPaused() ? command.getAttribution() : null);
     return CommandResults.OK;
   }
 

@@ -87,8 +87,7 @@ final class ExpiryApplier {
     if (!task.isFinished()) {
       return CommandResults.rejectTaskState("delete the payloads of", task);
     }
-    if (!task.getOpenSteps().isEmpty()
-        || task.getProgress().buildMessage().getConflictCount() > 0) {
+    if (!task.getOpenSteps().isEmpty() || hasConflict(task)) {
       return CommandResults.buildRejection(
           RESULT_CODE_INVALID_TASK_STATE,
           "Cannot delete the payloads of the task with id=%s while it has an open or conflicted effect.",
@@ -103,6 +102,7 @@ final class ExpiryApplier {
       state.getTasks().finishCommand(state.getTimeMillis());
     }
     removeHistory(task);
+    state.getTasks().expireTask(task);
     transaction.putValue(
         Keyspace.INDEX, StateKeys.encodeDeletionKey(task.getInstance()), new byte[0]);
     return CommandResults.OK;
@@ -198,7 +198,7 @@ final class ExpiryApplier {
 
   private void expireHistory(String taskId, ByteString queueKey, List<HashedId> hashedIds) {
     Task task = requireNonNull(state.getTasks().findTask(taskId));
-    if (task.getProgress().buildMessage().getConflictCount() > 0) {
+    if (hasConflict(task)) {
       state.getTasks().queueForExpiry(task, state.getTimeMillis());
       return;
     }
@@ -212,6 +212,9 @@ final class ExpiryApplier {
     }
     long finishedAtMillis = StateKeys.decodeExpiryTimeMillis(queueKey);
     if (keepsOutcomes || state.isBeforeFormat7()) {
+      if (!task.isExpired()) {
+        state.getTasks().expireTask(task);
+      }
       transaction.putValue(
           Keyspace.INDEX,
           state.isFormat3()
@@ -220,21 +223,28 @@ final class ExpiryApplier {
                   StateKeys.FINISH_TIME_ID_EXPIRY, finishedAtMillis, instance),
           taskId.getBytes(UTF_8));
     } else {
-      byte[] key = state.getTasks().rememberId(taskId, task.getHeader().getDigest());
+      byte[] key = state.getTasks().rememberId(taskId, task.getDigest());
       hashedIds.add(new HashedId(ByteString.copyFrom(key), finishedAtMillis));
     }
+  }
+
+  private static boolean hasConflict(Task task) {
+    return task.getProgress().findField(TaskProgress.CONFLICT_COUNT_FIELD_NUMBER).getInt() > 0;
   }
 
   /** Returns whether the task keeps an outcome that a gateway may still contradict. */
   private boolean removeHistory(Task task) {
     transaction.deleteHistory(task);
     SearchIndex.removeTask(transaction, task);
-    state.getTasks().expireTask(task);
-    List<byte[]> keys = state.getAttachments().listKeys(task);
-    List<byte[]> expiredKeys =
-        keys.stream().filter(key -> state.isFormat3() || !mayBeContradicted(key)).toList();
-    deleteValues(expiredKeys);
-    return expiredKeys.size() < keys.size();
+    boolean keepsOutcomes = false;
+    for (byte[] key : state.getAttachments().listKeys(task)) {
+      if (!state.isFormat3() && mayBeContradicted(key)) {
+        keepsOutcomes = true;
+      } else {
+        transaction.deleteValue(Keyspace.INDEX, key);
+      }
+    }
+    return keepsOutcomes;
   }
 
   /** Returns whether the attachment is an outcome for which a gateway may still report a result. */

@@ -9,6 +9,9 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.TaskProgress;
+import dev.baton.protocol.wire.Slice;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -39,20 +42,28 @@ record RequestDeduplicator(ShardState state) {
       // None of these commands changes an archived task, so only this path reads the store.
       return hasRequestId(tasks.findTask(taskId), requestId) ? CommandResults.OK : result;
     }
-    tasks
-        .editProgress(requireNonNull(tasks.findLiveTask(taskId)))
-        .editMessage(progress -> addRequestId(progress, command));
+    boolean isRetry =
+        (command.hasRetryTask() || command.hasReleaseTask()) && !state.isBeforeFormat5();
+    addRequestId(
+        requireNonNull(tasks.findLiveTask(taskId)),
+        isRetry
+            ? TaskProgress.RECENT_RETRY_IDS_FIELD_NUMBER
+            : TaskProgress.RECENT_REQUEST_IDS_FIELD_NUMBER,
+        requestId);
     return result;
   }
 
-  private void addRequestId(TaskProgress.Builder progress, Command command) {
-    if ((command.hasRetryTask() || command.hasReleaseTask()) && !state.isBeforeFormat5()) {
-      List<Long> requestIds = prependId(command.getRequestId(), progress.getRecentRetryIdsList());
-      progress.clearRecentRetryIds().addAllRecentRetryIds(requestIds);
-    } else {
-      List<Long> requestIds = prependId(command.getRequestId(), progress.getRecentRequestIdsList());
-      progress.clearRecentRequestIds().addAllRecentRequestIds(requestIds);
-    }
+  /** As {@link #prependId}, in the packed field, because each start and signal has an ID. */
+  private void addRequestId(Task task, int fieldNumber, long requestId) {
+    Slice earlierIds = task.getProgress().findField(fieldNumber).getSlice();
+    int keptBytes = Math.min(earlierIds.getLength(), (MAX_REQUEST_ID_COUNT - 1) * Long.BYTES);
+    byte[] requestIds =
+        ByteBuffer.allocate(Long.BYTES + keptBytes)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putLong(requestId)
+            .put(earlierIds.getArray(), earlierIds.getOffset(), keptBytes)
+            .array();
+    state.getTasks().editProgress(task).putBytes(fieldNumber, Slice.wrapArray(requestIds));
   }
 
   /** A request that changed nothing is remembered too, because it could undo a later one. */
@@ -83,11 +94,18 @@ record RequestDeduplicator(ShardState state) {
   }
 
   private static boolean hasRequestId(@Nullable Task task, long requestId) {
-    if (task == null) {
-      return false;
+    return task != null
+        && (containsId(task, TaskProgress.RECENT_REQUEST_IDS_FIELD_NUMBER, requestId)
+            || containsId(task, TaskProgress.RECENT_RETRY_IDS_FIELD_NUMBER, requestId));
+  }
+
+  private static boolean containsId(Task task, int fieldNumber, long requestId) {
+    Slice requestIds = task.getProgress().findField(fieldNumber).getSlice();
+    for (int index = 0; index < requestIds.getLength(); index += Long.BYTES) {
+      if (requestIds.getLong(index) == requestId) {
+        return true;
+      }
     }
-    TaskProgress progress = task.getProgress().buildMessage();
-    return progress.getRecentRequestIdsList().contains(requestId)
-        || progress.getRecentRetryIdsList().contains(requestId);
+    return false;
   }
 }

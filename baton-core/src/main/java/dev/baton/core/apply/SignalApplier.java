@@ -206,7 +206,7 @@ final class SignalApplier {
 
   private static @Nullable OpenStep findWaitingStep(Task task, String name) {
     for (OpenStep step : task.getOpenSteps()) {
-      if (step.getKind() == STEP_KIND_SIGNAL && step.getRecord().getSignalName().equals(name)) {
+      if (step.getKind() == STEP_KIND_SIGNAL && step.getSignalName().equals(name)) {
         return step;
       }
     }

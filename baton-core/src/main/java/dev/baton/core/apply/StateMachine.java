@@ -8,6 +8,7 @@ import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.ShardRecord;
+import java.util.function.Function;
 
 /** Applies a shard's committed log entries to its state. */
 public final class StateMachine {
@@ -23,6 +24,7 @@ public final class StateMachine {
   private final ExpiryApplier expiry;
   private final DataLossApplier losses;
   private final RequestDeduplicator requests;
+  private final Function<Command, CommandResult> parsedCommandApplier = this::applyParsedCommand;
 
   public StateMachine(String clusterName, ShardState state, ApplyObserver observer) {
     this.state = state;
@@ -97,7 +99,7 @@ public final class StateMachine {
     if (command instanceof TimerView timer) {
       return steps.applyTimer(timer);
     }
-    return requests.applyOnce(((CommandView.Parsed) command).command(), this::applyParsedCommand);
+    return requests.applyOnce(((CommandView.Parsed) command).command(), parsedCommandApplier);
   }
 
   private CommandResult applyParsedCommand(Command command) {

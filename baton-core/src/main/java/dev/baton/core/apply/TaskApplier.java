@@ -91,7 +91,9 @@ final class TaskApplier {
             .setTraceParent(specification.getTraceParent())
             .setInputBytes(specification.getInput().size())
             .setIgnoresReplies(specification.getIgnoresReplies() && !state.isFormat3());
-    specification.getLabelsMap().forEach(header::putLabels);
+    if (specification.getLabelsCount() > 0) {
+      specification.getLabelsMap().forEach(header::putLabels);
+    }
     if (specification.getTimeoutMillis() != 0) {
       header.setTimeoutAtMillis(
           computeDeadlineMillis(state.getTimeMillis(), specification.getTimeoutMillis()));
@@ -231,21 +233,20 @@ final class TaskApplier {
     }
     // After a retry, the only steps that are left to interrupt would be the detached effects.
     boolean isResumed = progress.getCompensating() && !state.isBeforeFormat5();
-    long calendarMillis = state.getCalendarMillis(task);
-    progress.editMessage(
-        message -> {
-          message.setState(change.getState());
-          if (change.getState() == TASK_STATE_SUSPENDED) {
-            Suspensions.recordSuspension(task, message, change.getResumable());
-          } else if (change.getState() == TASK_STATE_COMPENSATING) {
-            message.setCompensating(true);
-          } else if (Task.isFinalState(change.getState())) {
-            message.setFinishedAtMillis(calendarMillis).clearQueuedSignals();
-          }
-        });
-    if (change.getState() == TASK_STATE_COMPENSATING && !isResumed) {
-      interruptTask(task, detachedIndexes);
+    progress.setState(change.getState());
+    if (change.getState() == TASK_STATE_SUSPENDED) {
+      progress.editMessage(
+          message -> Suspensions.recordSuspension(task, message, change.getResumable()));
+    } else if (change.getState() == TASK_STATE_COMPENSATING) {
+      progress.editMessage(message -> message.setCompensating(true));
+      if (!isResumed) {
+        interruptTask(task, detachedIndexes);
+      }
     } else if (task.isFinished()) {
+      progress.putLong(TaskProgress.FINISHED_AT_MILLIS_FIELD_NUMBER, state.getCalendarMillis(task));
+      if (progress.hasQueuedSignals()) {
+        progress.editMessage(TaskProgress.Builder::clearQueuedSignals);
+      }
       interruptTask(task, Set.of());
     }
     if (change.getState() == TASK_STATE_SUSPENDED || progress.getTerminated()) {

@@ -103,8 +103,8 @@ final class UpdateApplier {
       return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", refusal);
     }
     task.setUpdateStamp(Messages.computeUpdateStamp(update.term, update.epoch));
-    if (changes.getLabelsCount() > 0) {
-      state.getTasks().putLabels(task, changes.getLabelsMap());
+    if (!update.getLabels().isEmpty()) {
+      state.getTasks().putLabels(task, update.getLabels());
     }
     for (WaitWithdrawal withdrawal : changes.getWithdrawnWaitsList()) {
       signals.withdrawWait(task, withdrawal);
@@ -122,8 +122,8 @@ final class UpdateApplier {
         .getTasks()
         .editProgress(task)
         .setBlocked(update.isBlockedAt(task.getCompletedStepCount()));
-    if (command.getSpeculativeSignalsCount() > 0
-        && !consumedSignals.entrySet().containsAll(command.getSpeculativeSignalsMap().entrySet())) {
+    if (!update.getSpeculativeSignals().isEmpty()
+        && !consumedSignals.entrySet().containsAll(update.getSpeculativeSignals().entrySet())) {
       steps.invalidateExecution(task);
     }
     return CommandResults.OK;
@@ -139,10 +139,9 @@ final class UpdateApplier {
   }
 
   private @Nullable String findLimitError(Task task, UpdateView update) {
-    TaskUpdate changes = update.getOtherFields().getUpdate();
-    if (changes.getLabelsCount() > 0
-        && Sets.union(task.getHeader().getLabelsMap().keySet(), changes.getLabelsMap().keySet())
-                .size()
+
+    if (!update.getLabels().isEmpty()
+        && Sets.union(task.getLabels().keySet(), update.getLabels().keySet()).size()
             > LabelRules.MAX_LABEL_COUNT) {
       return "The task would exceed the limit of " + LabelRules.MAX_LABEL_COUNT + " labels.";
     }
@@ -363,7 +362,6 @@ final class UpdateApplier {
   }
 
   private boolean isPaused(Slice provider) {
-    return state.getRecord().getPausedProvidersCount() > 0
-        && state.isProviderPaused(provider.decodeText());
+    return state.hasPausedProviders() && state.isProviderPaused(provider.decodeText());
   }
 }

@@ -9,6 +9,7 @@ import dev.baton.protocol.wire.Slice;
 import dev.baton.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link UpdateTask} in a log entry, with the fields that only schedule steps. */
@@ -18,6 +19,8 @@ final class UpdateView implements CommandView {
   private final Slice bytes;
   private long blockedAtCompletedCount = NOT_BLOCKED;
   private boolean hasOtherFields;
+  private boolean hasLabels;
+  private boolean hasSpeculativeSignals;
   private @Nullable UpdateTask message;
 
   final List<StepView> steps = new ArrayList<>(1);
@@ -34,6 +37,7 @@ final class UpdateView implements CommandView {
       switch (field.getFieldNumber()) {
         case UpdateTask.UPDATE_FIELD_NUMBER -> readUpdate(field.openMessage());
         case UpdateTask.PERMITS_FIELD_NUMBER -> readPermit(field.openMessage());
+        case UpdateTask.SPECULATIVE_SIGNALS_FIELD_NUMBER -> hasSpeculativeSignals = true;
         default -> hasOtherFields = true;
       }
     }
@@ -52,6 +56,15 @@ final class UpdateView implements CommandView {
     return hasOtherFields ? parseMessage() : UpdateTask.getDefaultInstance();
   }
 
+  // The generated getters of an empty map allocate one.
+  Map<String, String> getLabels() {
+    return hasLabels ? parseMessage().getUpdate().getLabelsMap() : Map.of();
+  }
+
+  Map<Integer, Integer> getSpeculativeSignals() {
+    return hasSpeculativeSignals ? parseMessage().getSpeculativeSignalsMap() : Map.of();
+  }
+
   UpdateTask parseMessage() {
     if (message == null) {
       message = bytes.parseMessage(UpdateTask.parser());
@@ -67,6 +80,7 @@ final class UpdateView implements CommandView {
         case TaskUpdate.STEPS_FIELD_NUMBER -> steps.add(new StepView(field.getSlice()));
         case TaskUpdate.BLOCKED_AT_COMPLETED_COUNT_FIELD_NUMBER ->
             blockedAtCompletedCount = field.getLong();
+        case TaskUpdate.LABELS_FIELD_NUMBER -> hasLabels = true;
         default -> hasOtherFields = true;
       }
     }

@@ -16,7 +16,6 @@ import dev.baton.core.state.Task;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ReportAttempt;
 import dev.baton.protocol.SendPolicy;
@@ -313,22 +312,24 @@ final class CallDispatcher {
         context.getNanos() + MILLISECONDS.toNanos(computeLifetimeMillis(step, proposed.policy()));
     OneUsePermit permit = new OneUsePermit(context, proposed, deadlineNanos);
     issuedPermits.put(step, permit);
-    if (providersBeingPaused.contains(step.getRecord().getProvider())) {
+    boolean isProviderBeingPaused =
+        !providersBeingPaused.isEmpty() && providersBeingPaused.contains(request.getProvider());
+    if (isProviderBeingPaused) {
       endUnsentAttempt(step);
       permitsDuringPauseCount++;
     }
     if ((!stepsBeingResolved.isEmpty() && stepsBeingResolved.contains(proposed.stepId()))
-        || tasksBeingRevoked.contains(step.getTask().getId())
-        || providersBeingPaused.contains(step.getRecord().getProvider())
+        || (!tasksBeingRevoked.isEmpty() && tasksBeingRevoked.contains(step.getTask().getId()))
+        || isProviderBeingPaused
         || step.getTask().getProgress().getTerminated()) {
       revokePermit(step);
     }
     ProviderCall call =
         new ProviderCall(
             request,
-            step.getRecord().getEffectKey(),
+            step.getEffectKey(),
             proposed.assignment().getEpoch(),
-            step.getTask().getHeader().getTraceParent());
+            step.getTask().getTraceParent());
     proposed.reservation().sendCall(call, permit, result -> queueResult(proposed, result));
     // If the gateway has thrown, no result follows, so the call must not be confirmed as open.
     outbox.openCall(context.term());
@@ -343,13 +344,12 @@ final class CallDispatcher {
    * No permit outlives the task's timeout.
    */
   private long computeLifetimeMillis(OpenStep step, SendPolicy policy) {
-    OpenStepRecord record = step.getRecord();
     long remainingMillis = PERMIT_LIFETIME_MILLIS;
-    if (record.getUncertainAttemptsCount() > 1) {
+    if (step.getUncertainAttemptCount() > 1) {
       remainingMillis =
           step.getResendDeadlineMillis(policy) - context.clock().getLatestMillis(step);
-    } else if (record.hasDueAtMillis()) {
-      remainingMillis = record.getDueAtMillis() - context.clock().getMillis();
+    } else if (step.getDueAtMillis() != Long.MAX_VALUE) {
+      remainingMillis = step.getDueAtMillis() - context.clock().getMillis();
     }
     long taskRemainingMillis =
         context.state().areTimeoutsHeld(step.getTask())

@@ -73,7 +73,7 @@ final class UpdateProposer {
     String error =
         task.getProgress().getHasSkippedCompensation() && ignoresSkips(session)
             ? "The worker's SDK is too old for a task with a skipped compensation."
-            : UpdateValidator.findError(task.getHeader(), update, context.getGateway());
+            : UpdateValidator.findError(task, update, context.getGateway());
     if (error != null) {
       proposeSuspension(task, update, error);
       return;

@@ -11,6 +11,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
+import dev.baton.core.state.Task;
 import dev.baton.protocol.ByteRange;
 import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.Limits;
@@ -19,7 +20,6 @@ import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
-import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WaitWithdrawal;
 import dev.baton.protocol.plan.Plan;
@@ -31,7 +31,7 @@ final class UpdateValidator {
   private UpdateValidator() {}
 
   /** Returns why {@code update} must be refused, or null. */
-  static @Nullable String findError(TaskHeader task, TaskUpdate update, EffectGateway gateway) {
+  static @Nullable String findError(Task task, TaskUpdate update, EffectGateway gateway) {
     for (StepDefinition step : update.getStepsList()) {
       if (step.getName().isEmpty() || step.getNameBytes().size() > Limits.MAX_NAME_BYTES) {
         return "A step name has "
@@ -79,7 +79,7 @@ final class UpdateValidator {
   }
 
   private static @Nullable String findStepError(
-      TaskHeader task, StepDefinition step, EffectGateway gateway) {
+      Task task, StepDefinition step, EffectGateway gateway) {
     if (step.getLocal()) {
       return step.getKind() == STEP_KIND_EFFECT && !step.hasRequest() && !step.hasDurationMillis()
           ? null
@@ -93,8 +93,8 @@ final class UpdateValidator {
         }
         // The server that accepted a plan had its providers, so this one is about to load them.
         boolean awaitsReload =
-            task.getType().equals(Plan.TASK_TYPE)
-                && gateway.getPolicy(step.getRequest().getProvider()) == null;
+            gateway.getPolicy(step.getRequest().getProvider()) == null
+                && task.getType().equals(Plan.TASK_TYPE);
         yield error != null || awaitsReload
             ? error
             : gateway.findRequestError(step.getRequest(), step.getKind() == STEP_KIND_EFFECT);
@@ -112,13 +112,13 @@ final class UpdateValidator {
         : findSizeError("The result of a local step", report.getResult().getValue());
   }
 
-  private static boolean hasValidRange(TaskHeader task, ProviderRequest request) {
+  private static boolean hasValidRange(Task task, ProviderRequest request) {
     ByteRange range = request.getBodyInInput();
     return !request.hasBodyInInput()
         || (task.getType().equals(Plan.TASK_TYPE)
             && range.getLength() == request.getBody().size()
             && Integer.toUnsignedLong(range.getOffset()) + range.getLength()
-                <= task.getInputBytes());
+                <= task.getHeader().getInputBytes());
   }
 
   private static @Nullable String findSizeError(String description, ByteString payload) {

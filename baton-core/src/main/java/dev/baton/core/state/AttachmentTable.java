@@ -1,6 +1,7 @@
 package dev.baton.core.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
@@ -9,9 +10,12 @@ import dev.baton.core.port.Keyspace;
 import dev.baton.protocol.QueuedSignal;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.TaskProgress;
+import dev.baton.protocol.wire.Slice;
+import dev.baton.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The signal and effect records of tasks, which expire with their histories. A task's progress
@@ -43,41 +47,35 @@ public final class AttachmentTable {
   /** {@code key} must be that of a queued signal, a saved outcome or a provisional decline. */
   public void putValue(Task task, byte[] key, byte[] value) {
     transaction.putValue(Keyspace.INDEX, key, value);
-    tasks.editProgress(task).editMessage(progress -> addSuffix(progress, getSuffix(key)));
-  }
-
-  private static void addSuffix(TaskProgress.Builder progress, ByteString suffix) {
-    ByteString suffixes = progress.getAttachmentKeySuffixes();
-    if (suffixes.size() >= MAX_LIST_BYTES) {
-      progress.clearAttachmentKeySuffixes();
-    } else if (progress.hasAttachmentKeySuffixes()
-        && findElement(suffixes, KEY_SUFFIX_BYTES, suffix) < 0) {
-      progress.setAttachmentKeySuffixes(suffixes.concat(suffix));
+    ByteString suffixes = findSuffixes(task);
+    ByteString suffix = getSuffix(key);
+    if (suffixes != null && suffixes.size() >= MAX_LIST_BYTES) {
+      clearSuffixes(task);
+    } else if (suffixes != null && findElement(suffixes, KEY_SUFFIX_BYTES, suffix) < 0) {
+      putList(task, TaskProgress.ATTACHMENT_KEY_SUFFIXES_FIELD_NUMBER, suffixes.concat(suffix));
     }
   }
 
   public void deleteValue(Task task, byte[] key) {
     transaction.deleteValue(Keyspace.INDEX, key);
-    ByteString suffixes = task.getProgress().buildMessage().getAttachmentKeySuffixes();
+    ByteString suffixes = requireNonNullElse(findSuffixes(task), ByteString.EMPTY);
     int offset = findElement(suffixes, KEY_SUFFIX_BYTES, getSuffix(key));
     if (offset >= 0) {
-      ByteString remainder =
-          suffixes.substring(0, offset).concat(suffixes.substring(offset + KEY_SUFFIX_BYTES));
-      tasks
-          .editProgress(task)
-          .editMessage(progress -> progress.setAttachmentKeySuffixes(remainder));
+      putList(
+          task,
+          TaskProgress.ATTACHMENT_KEY_SUFFIXES_FIELD_NUMBER,
+          suffixes.substring(0, offset).concat(suffixes.substring(offset + KEY_SUFFIX_BYTES)));
     }
   }
 
   /** Returns the keys of the records of a task that has not expired. */
   public List<byte[]> listKeys(Task task) {
-    TaskProgress progress = task.getProgress().buildMessage();
-    if (!progress.hasAttachmentKeySuffixes()) {
+    ByteString suffixes = findSuffixes(task);
+    if (suffixes == null) {
       return scanKeys(task.getInstance());
     }
     byte[] prefix = StateKeys.encodeAttachmentPrefix(task.getInstance());
     List<byte[]> keys = new ArrayList<>();
-    ByteString suffixes = progress.getAttachmentKeySuffixes();
     for (int offset = 0; offset < suffixes.size(); offset += KEY_SUFFIX_BYTES) {
       keys.add(
           Bytes.concat(
@@ -102,15 +100,14 @@ public final class AttachmentTable {
 
   public SignalMatch matchSignal(Task task, SignalTask signal) {
     byte[] key = encodeSignalKey(task, signal);
-    TaskProgress progress = task.getProgress().buildMessage();
-    ByteString hashes = progress.getSignalHashes();
+    ByteString hashes = getSignalHashes(task);
     int offset = hashes.isEmpty() ? -1 : findElement(hashes, SIGNAL_HASH_BYTES, hashSignalId(key));
     if (offset >= 0) {
       return hashes.substring(offset + SIGNAL_ID_HASH_BYTES).startsWith(hashDigest(signal))
           ? SignalMatch.SAME_VALUE
           : SignalMatch.OTHER_VALUE;
     }
-    byte[] digest = progress.hasAttachmentKeySuffixes() ? null : transaction.getIndexValue(key);
+    byte[] digest = findSuffixes(task) != null ? null : transaction.getIndexValue(key);
     if (digest == null) {
       return SignalMatch.ABSENT;
     }
@@ -121,19 +118,39 @@ public final class AttachmentTable {
 
   /** Remembers a signal for which {@link #matchSignal} has returned {@link SignalMatch#ABSENT}. */
   public void addSignal(Task task, SignalTask signal) {
-    tasks
-        .editProgress(task)
-        .editMessage(progress -> addSignal(progress, encodeSignalKey(task, signal), signal));
-  }
-
-  private void addSignal(TaskProgress.Builder progress, byte[] key, SignalTask signal) {
-    ByteString hashes = progress.getSignalHashes();
-    if (progress.hasAttachmentKeySuffixes() && hashes.size() < MAX_LIST_BYTES) {
-      progress.setSignalHashes(hashes.concat(hashSignalId(key).concat(hashDigest(signal))));
+    byte[] key = encodeSignalKey(task, signal);
+    ByteString hashes = getSignalHashes(task);
+    if (findSuffixes(task) != null && hashes.size() < MAX_LIST_BYTES) {
+      putList(
+          task,
+          TaskProgress.SIGNAL_HASHES_FIELD_NUMBER,
+          hashes.concat(hashSignalId(key).concat(hashDigest(signal))));
     } else {
-      progress.clearAttachmentKeySuffixes();
+      clearSuffixes(task);
       transaction.putValue(Keyspace.INDEX, key, signal.getDigest().toByteArray());
     }
+  }
+
+  /** Returns null if the task has no list, so that only a scan finds its records. */
+  private static @Nullable ByteString findSuffixes(Task task) {
+    WireReader field =
+        task.getProgress().findField(TaskProgress.ATTACHMENT_KEY_SUFFIXES_FIELD_NUMBER);
+    return field.isPresent() ? field.getSlice().copyByteString() : null;
+  }
+
+  private static ByteString getSignalHashes(Task task) {
+    return task.getProgress()
+        .findField(TaskProgress.SIGNAL_HASHES_FIELD_NUMBER)
+        .getSlice()
+        .copyByteString();
+  }
+
+  private void putList(Task task, int fieldNumber, ByteString list) {
+    tasks.editProgress(task).putBytes(fieldNumber, Slice.wrapArray(list.toByteArray()));
+  }
+
+  private void clearSuffixes(Task task) {
+    tasks.editProgress(task).editMessage(TaskProgress.Builder::clearAttachmentKeySuffixes);
   }
 
   private static byte[] encodeSignalKey(Task task, SignalTask signal) {

@@ -59,7 +59,7 @@ public final class DataLosses {
    * under a key that no resend would repeat.
    */
   public static boolean hasLostAttempt(OpenStep step) {
-    return step.getFields().hasLostAttempt;
+    return step.hasFlag(OpenStep.Flag.HAS_LOST_ATTEMPT);
   }
 
   public static String selectReason(List<DataLoss> losses) {

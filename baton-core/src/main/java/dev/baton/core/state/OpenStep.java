@@ -11,6 +11,7 @@ import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
 import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -26,6 +27,7 @@ import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.wire.Slice;
+import dev.baton.protocol.wire.WireReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +42,12 @@ public final class OpenStep {
   // The offsets in the blob.
   static final int INDEX = 0;
   static final int TIMER_NUMBER = 4;
-  static final int REVISION = 8;
-  static final int FLAGS = 12;
-  static final int RECORD = 16;
+  private static final int REVISION = 8;
+  private static final int FLAGS = 12;
+  private static final int ATTEMPT_COUNT = 16;
+  static final int RECORD = 20;
 
-  /** The bits of {@link #FLAGS}, which are not replicated. */
+  /** The bits of {@link #FLAGS}. The number of the step's kind is above them. */
   static final class Flag {
     /** {@code Keyspace.LIVE} has a key for this step. */
     static final int STORED = 1 << 0;
@@ -52,18 +55,32 @@ public final class OpenStep {
     /** The value of that key is current. */
     static final int SAVED = 1 << 1;
 
-    /** Derived from the record and the log time by {@link StepTable}. */
+    // The indexes of StepTable that have the step.
     static final int LISTED = 1 << 2;
+    static final int AWAITS_LISTING = 1 << 3;
+
+    // These repeat what the record says, so that a completion need not decode it.
+    static final int LOCAL = 1 << 4;
+    static final int HAS_OPEN_PERMIT = 1 << 5;
+    static final int HAS_LOST_ATTEMPT = 1 << 6;
+    static final int RESENT = 1 << 7;
 
     private Flag() {}
   }
 
+  private static final int KIND_SHIFT = 8;
+
   private final Task task;
   private final int index;
 
-  // Copies of the record as of this revision.
+  /** The value of {@link TaskMemory#stepChangeCount} for which the fields below are current. */
+  private long changeCount = -1;
+
+  private int address;
   private int revision;
-  private OpenStepFields fields = OpenStepFields.EMPTY;
+  private int flags;
+  private int attemptCount;
+  private @Nullable OpenStepFields fields;
   private @Nullable OpenStepRecord record;
 
   OpenStep(Task task, int index) {
@@ -81,7 +98,7 @@ public final class OpenStep {
 
   /** Costs a parse after each change of the step. */
   public OpenStepRecord getRecord() {
-    getFields();
+    findAddress();
     if (record == null) {
       record = getBytes().parseMessage(OpenStepRecord.parser());
       if (task.isInMemory()) {
@@ -92,11 +109,25 @@ public final class OpenStep {
   }
 
   public StepKind getKind() {
-    return getFields().kind;
+    findAddress();
+    return requireNonNull(StepKind.forNumber(flags >>> KIND_SHIFT));
   }
 
   public int getAttemptCount() {
-    return getFields().attemptCount;
+    findAddress();
+    return attemptCount;
+  }
+
+  public String getEffectKey() {
+    return readText(OpenStepRecord.EFFECT_KEY_FIELD_NUMBER);
+  }
+
+  public String getSignalName() {
+    return readText(OpenStepRecord.SIGNAL_NAME_FIELD_NUMBER);
+  }
+
+  private String readText(int fieldNumber) {
+    return WireReader.findField(getBytes(), fieldNumber).getSlice().decodeText();
   }
 
   public int getUncertainAttemptCount() {
@@ -110,22 +141,40 @@ public final class OpenStep {
 
   /** Returns whether an operator has had the effect sent again. */
   public boolean isResent() {
-    return getFields().hasResentAfterAttempt;
+    return hasFlag(Flag.RESENT);
   }
 
   OpenStepFields getFields() {
-    int address = findAddress();
-    if (address != NONE && task.memory.blobs.getInt(address, REVISION) != revision) {
-      revision = task.memory.blobs.getInt(address, REVISION);
-      fields = new OpenStepFields(task.memory.blobs.getSlice(address, RECORD));
-      record = null;
+    findAddress();
+    if (fields == null) {
+      fields = new OpenStepFields(getBytes());
     }
     return fields;
   }
 
-  /** Returns {@link RecordPool#NONE} once the step has closed. */
+  /** Brings this view up to date. Returns {@link RecordPool#NONE} once the step has closed. */
   int findAddress() {
-    return StepList.findAddress(task, index);
+    if (changeCount != task.memory.stepChangeCount) {
+      reloadView();
+    }
+    return address;
+  }
+
+  private void reloadView() {
+    changeCount = task.memory.stepChangeCount;
+    address = StepList.findAddress(task, index);
+    if (address == NONE) {
+      return;
+    }
+    Slice blob = task.memory.blobs.getSlice(address, 0);
+    flags = RecordPool.getInt(blob.getArray(), blob.getOffset() + FLAGS);
+    attemptCount = RecordPool.getInt(blob.getArray(), blob.getOffset() + ATTEMPT_COUNT);
+    int storedRevision = RecordPool.getInt(blob.getArray(), blob.getOffset() + REVISION);
+    if (revision != storedRevision) {
+      revision = storedRevision;
+      fields = null;
+      record = null;
+    }
   }
 
   /** Returns the serialized record. */
@@ -133,43 +182,62 @@ public final class OpenStep {
     return task.memory.blobs.getSlice(findAddress(), RECORD);
   }
 
-  /** Replaces the record of an open step. */
+  /** Replaces the record of an open step, which must be in no index of {@link StepTable}. */
   void putBytes(Slice bytes) {
-    int address = findAddress();
-    int newAddress = writeRecord(task.memory, address, bytes);
-    StepList.replaceAddress(task, index, address, newAddress);
+    int oldAddress = findAddress();
+    writeRecord(bytes, flags & Flag.STORED);
+    StepList.replaceAddress(task, index, oldAddress, address);
   }
 
-  /** Returns the address of a step that is in no {@link StepList} yet. */
-  static int allocateStep(TaskMemory memory, int index, Slice bytes) {
-    int address = writeRecord(memory, NONE, bytes);
-    memory.blobs.putInt(address, INDEX, index);
-    memory.blobs.putInt(address, TIMER_NUMBER, NONE);
-    memory.blobs.putInt(address, FLAGS, 0);
+  /** Allocates the blob of a new step, and returns its address, for the task's {@link StepList}. */
+  int allocateBlob(Slice bytes) {
+    writeRecord(bytes, 0);
+    task.memory.blobs.putInt(address, INDEX, index);
+    task.memory.blobs.putInt(address, TIMER_NUMBER, NONE);
     return address;
   }
 
-  private static int writeRecord(TaskMemory memory, int address, Slice bytes) {
-    int newAddress = memory.blobs.putSuffix(address, RECORD, bytes);
-    // The revision is odd, so that it differs from a new view's.
-    memory.blobs.putInt(newAddress, REVISION, 2 * ++memory.lastStepRevision + 1);
-    return newAddress;
+  void releaseBlob() {
+    StepList.replaceAddress(task, index, findAddress(), NONE);
+    task.memory.blobs.releaseBlob(address);
+    address = NONE;
+    changeCount = ++task.memory.stepChangeCount;
+  }
+
+  private void writeRecord(Slice bytes, int otherFlags) {
+    fields = new OpenStepFields(bytes);
+    record = null;
+    attemptCount = fields.attemptCount;
+    flags =
+        otherFlags
+            | fields.kind.getNumber() << KIND_SHIFT
+            | (fields.isLocal ? Flag.LOCAL : 0)
+            | (fields.openPermitTerm != 0 ? Flag.HAS_OPEN_PERMIT : 0)
+            | (fields.hasLostAttempt ? Flag.HAS_LOST_ATTEMPT : 0)
+            | (fields.hasResentAfterAttempt ? Flag.RESENT : 0);
+    changeCount = ++task.memory.stepChangeCount;
+    revision++;
+    address = task.memory.blobs.putSuffix(address, RECORD, bytes);
+    Slice blob = task.memory.blobs.getSlice(address, 0);
+    RecordPool.putInt(blob.getArray(), blob.getOffset() + REVISION, revision);
+    RecordPool.putInt(blob.getArray(), blob.getOffset() + FLAGS, flags);
+    RecordPool.putInt(blob.getArray(), blob.getOffset() + ATTEMPT_COUNT, attemptCount);
   }
 
   boolean hasFlag(int flag) {
-    int address = findAddress();
-    return address != NONE && (task.memory.blobs.getInt(address, FLAGS) & flag) != 0;
+    findAddress();
+    return (flags & flag) != 0;
   }
 
   void setFlag(int flag, boolean value) {
-    int address = findAddress();
-    int flags = task.memory.blobs.getInt(address, FLAGS);
-    task.memory.blobs.putInt(address, FLAGS, value ? flags | flag : flags & ~flag);
+    findAddress();
+    flags = value ? flags | flag : flags & ~flag;
+    task.memory.blobs.putInt(address, FLAGS, flags);
+    changeCount = ++task.memory.stepChangeCount;
   }
 
   void markSaved() {
-    setFlag(Flag.STORED, true);
-    setFlag(Flag.SAVED, true);
+    setFlag(Flag.STORED | Flag.SAVED, true);
   }
 
   public int getIndex() {
@@ -182,11 +250,11 @@ public final class OpenStep {
 
   /** Returns whether a gateway sends this step. */
   public boolean isCall() {
-    return getFields().isCall();
+    return isCallKind(getKind()) && !hasFlag(Flag.LOCAL);
   }
 
   public boolean hasOpenPermit() {
-    return getFields().openPermitTerm != 0;
+    return hasFlag(Flag.HAS_OPEN_PERMIT);
   }
 
   public boolean mayHaveApplied() {

@@ -20,7 +20,6 @@ final class OpenStepFields {
   private static final long ACCEPTED_LISTING_DELAY_MILLIS = 600_000;
 
   private static final Slice LOST_ATTEMPT = Slice.encodeMessage(DataLosses.LOST_ATTEMPT);
-  static final OpenStepFields EMPTY = new OpenStepFields(Slice.EMPTY);
 
   StepKind kind = StepKind.STEP_KIND_UNSPECIFIED;
   StepState state = StepState.STEP_STATE_UNSPECIFIED;
@@ -61,10 +60,6 @@ final class OpenStepFields {
         default -> {}
       }
     }
-  }
-
-  boolean isCall() {
-    return OpenStep.isCallKind(kind) && !isLocal;
   }
 
   long getListingDeadlineMillis() {

@@ -4,6 +4,7 @@ import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.TaskType;
 import java.util.AbstractList;
 import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 
 /** The tasks of one type, version and slot range, which share an owner and an epoch. */
 public final class OwnershipGroup {
@@ -15,6 +16,9 @@ public final class OwnershipGroup {
 
   GroupRecord record;
   int taskCount;
+
+  /** Caches {@link #getArchivedRecord}, or is null. */
+  @Nullable GroupRecord archivedRecord;
 
   OwnershipGroup(GroupRecord record, TaskMemory memory, int number) {
     this.record = record;
@@ -55,6 +59,14 @@ public final class OwnershipGroup {
         return runnableTaskNumbers.size();
       }
     };
+  }
+
+  /** Returns the record that a finished task keeps. */
+  GroupRecord getArchivedRecord() {
+    if (archivedRecord == null) {
+      archivedRecord = record.toBuilder().clearId().build();
+    }
+    return archivedRecord;
   }
 
   /** A task stores its position in the list, so a change touches at most one other task. */

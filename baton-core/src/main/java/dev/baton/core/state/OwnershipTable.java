@@ -43,6 +43,7 @@ public final class OwnershipTable {
 
   public void updateGroup(OwnershipGroup group, GroupRecord record) {
     group.record = record;
+    group.archivedRecord = null;
     transaction.putValue(
         Keyspace.LIVE, StateKeys.encodeGroupKey(record.getId()), record.toByteArray());
   }

@@ -77,6 +77,11 @@ public sealed class Progress permits ProgressEditor {
     return task.hasFlag(Flag.HAS_QUEUED_SIGNALS);
   }
 
+  /** Finds a field that has no getter here. That is cheaper than {@link #buildMessage}. */
+  public final WireReader findField(int fieldNumber) {
+    return WireReader.findField(task.getBlob(TaskRecord.OTHER_PROGRESS_ADDRESS), fieldNumber);
+  }
+
   /** Returns a copy with every field but {@code latest_step}. It costs a parse. */
   public final TaskProgress buildMessage() {
     return writeFields(task.memory.scratch.clear(), /* latestStep= */ null)

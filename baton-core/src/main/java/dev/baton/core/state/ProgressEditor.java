@@ -2,6 +2,7 @@ package dev.baton.core.state;
 
 import dev.baton.core.state.TaskRecord.Flag;
 import dev.baton.protocol.TaskProgress;
+import dev.baton.protocol.TaskState;
 import dev.baton.protocol.wire.Slice;
 import dev.baton.protocol.wire.WireReader;
 import dev.baton.protocol.wire.WireWriter;
@@ -23,6 +24,11 @@ public final class ProgressEditor extends Progress {
 
   ProgressEditor(Task task) {
     super(task);
+  }
+
+  public ProgressEditor setState(TaskState state) {
+    task.putInt(TaskRecord.STATE, state.getNumber());
+    return this;
   }
 
   public ProgressEditor setGeneration(int generation) {
@@ -50,6 +56,33 @@ public final class ProgressEditor extends Progress {
     if (!task.isArchived()) {
       task.memory.liveHistoryBytes += count;
     }
+    return this;
+  }
+
+  /** Replaces a field of bytes or packed numbers that {@link #findField} would find. */
+  public ProgressEditor putBytes(int fieldNumber, Slice value) {
+    var others = new WireReader(task.getBlob(TaskRecord.OTHER_PROGRESS_ADDRESS));
+    return replaceField(
+        fieldNumber,
+        others,
+        copyFieldsBefore(fieldNumber, others).writeMessage(fieldNumber, value));
+  }
+
+  /** As {@link #putBytes}, for an int64 or a uint64. */
+  public ProgressEditor putLong(int fieldNumber, long value) {
+    var others = new WireReader(task.getBlob(TaskRecord.OTHER_PROGRESS_ADDRESS));
+    return replaceField(
+        fieldNumber, others, copyFieldsBefore(fieldNumber, others).writeLong(fieldNumber, value));
+  }
+
+  private WireWriter copyFieldsBefore(int fieldNumber, WireReader others) {
+    return task.memory.scratch.clear().writeFields(others.readFieldsBefore(fieldNumber));
+  }
+
+  private ProgressEditor replaceField(int fieldNumber, WireReader others, WireWriter writer) {
+    others.readFieldsBefore(fieldNumber + 1);
+    writer.writeFields(others.readFieldsBefore(Integer.MAX_VALUE));
+    task.putBlob(TaskRecord.OTHER_PROGRESS_ADDRESS, writer.getSlice());
     return this;
   }
 

@@ -50,17 +50,25 @@ public final class SearchIndex {
   }
 
   static void addTask(StateTransaction transaction, Task task) {
-    listKeys(task).forEach(key -> transaction.putValue(Keyspace.INDEX, key, EMPTY_VALUE));
+    for (byte[] key : listKeys(task)) {
+      transaction.putValue(Keyspace.INDEX, key, EMPTY_VALUE);
+    }
   }
 
   public static void removeTask(StateTransaction transaction, Task task) {
-    listKeys(task).forEach(key -> transaction.deleteValue(Keyspace.INDEX, key));
+    for (byte[] key : listKeys(task)) {
+      transaction.deleteValue(Keyspace.INDEX, key);
+    }
   }
 
   // Invariant: an archived task's state and labels never change.
   private static List<byte[]> listKeys(Task task) {
+    if (task.getProgress().getState() == TaskState.TASK_STATE_COMPLETED
+        && task.getLabels().isEmpty()) {
+      return List.of();
+    }
     return Lists.transform(
-        listTermPrefixes(task.getProgress().getState(), task.getHeader().getLabelsMap()),
+        listTermPrefixes(task.getProgress().getState(), task.getLabels()),
         prefix -> Bytes.concat(prefix, StateKeys.encodeArchiveKey(task.getId())));
   }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import dev.baton.core.port.StateStore;
+import dev.baton.protocol.Attribution;
 import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GroupRecord;
@@ -45,6 +46,9 @@ public final class ShardState {
       ShardRecord.newBuilder().setFormatVersion(FormatVersions.OLDEST_LOG_ENTRY);
   private long unsavedIndex;
   private long savedAtMillis;
+
+  /** Each read of an empty map in {@link #record} allocates one. */
+  private boolean hasPausedProviders;
 
   /** No live task has an instance up to this one. It is a cache, and not replicated. */
   private long lastFinishedSurvivorInstance;
@@ -192,8 +196,22 @@ public final class ShardState {
     return survivors.stream().filter(task -> DataLosses.isHeld(this, task)).count();
   }
 
+  public boolean hasPausedProviders() {
+    return hasPausedProviders;
+  }
+
+  /** {@code attribution} is null to resume the provider. */
+  public void setProviderPaused(String provider, @Nullable Attribution attribution) {
+    if (attribution == null) {
+      record.removePausedProviders(provider);
+    } else {
+      record.putPausedProviders(provider, attribution);
+    }
+    hasPausedProviders = record.getPausedProvidersCount() > 0;
+  }
+
   public boolean isProviderPaused(String provider) {
-    return record.containsPausedProviders(provider);
+    return hasPausedProviders && record.containsPausedProviders(provider);
   }
 
   /** Appends {@code event} to the task's history, and returns its sequence number. */
@@ -281,6 +299,7 @@ public final class ShardState {
           FormatVersions.OLDEST_LOG_ENTRY,
           FormatVersions.STORED_STATE);
       record.mergeFrom(stored);
+      hasPausedProviders = stored.getPausedProvidersCount() > 0;
       timers.advanceWheel(getTimeMillis());
     }
 

@@ -9,6 +9,7 @@ import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.protocol.GroupId;
 import dev.baton.protocol.TaskHash;
+import dev.baton.protocol.wire.Slice;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,14 +93,19 @@ public final class StateKeys {
 
   /** Also orders live tasks, so that one cursor pages through live and archived tasks. */
   public static byte[] encodeArchiveKey(String taskId) {
-    return Bytes.concat(encodeSlotPrefix(TaskHash.computeSlot(taskId)), taskId.getBytes(UTF_8));
+    byte[] id = taskId.getBytes(UTF_8);
+    return ByteBuffer.allocate(1 + Integer.BYTES + id.length)
+        .put(ARCHIVE)
+        .putInt(TaskHash.computeSlot(Slice.wrapArray(id)))
+        .put(id)
+        .array();
   }
 
   /** The key of a task whose history has expired. Its value is a prefix of the start's digest. */
   static byte[] encodeRememberedIdKey(String taskId) {
     byte[] key = new byte[1 + ID_HASH_BYTES];
     key[0] = REMEMBERED_ID;
-    Hashing.sha256().hashString(taskId, UTF_8).writeBytesTo(key, 1, ID_HASH_BYTES);
+    Hashing.sha256().hashBytes(taskId.getBytes(UTF_8)).writeBytesTo(key, 1, ID_HASH_BYTES);
     return key;
   }
 
@@ -140,6 +146,11 @@ public final class StateKeys {
     return fromKey[0] == ARCHIVE
         ? ByteBuffer.wrap(Arrays.copyOf(fromKey, 1 + Integer.BYTES)).getInt(1)
         : 0;
+  }
+
+  /** Returns whether apply reads {@code indexKey} only by itself, if at all. */
+  static boolean isUnscannedKey(byte[] indexKey) {
+    return indexKey[0] == ARCHIVE || indexKey[0] == REMEMBERED_ID || indexKey[0] == SEARCH;
   }
 
   public static byte[] encodeArchivePrefix() {

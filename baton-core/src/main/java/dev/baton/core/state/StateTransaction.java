@@ -6,8 +6,10 @@ import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -17,6 +19,13 @@ import org.jspecify.annotations.Nullable;
 /** Collects the mutations of the entries that have been applied since the last write. */
 public final class StateTransaction {
   private final StateStore store;
+
+  /**
+   * Those of keys that apply never scans, which are most. A tree would cost each lookup ten cache
+   * misses.
+   */
+  private Map<Key, Mutation> unsortedIndexMutations = new HashMap<>();
+
   private final NavigableMap<byte[], Mutation> indexMutations =
       new TreeMap<>(Arrays::compareUnsigned);
   private List<Mutation> otherMutations = new ArrayList<>();
@@ -28,12 +37,13 @@ public final class StateTransaction {
 
   /** Reads {@link Keyspace#INDEX}, including this transaction's mutations. */
   public byte @Nullable [] getIndexValue(byte[] key) {
-    return prepareIndexRead(key).get();
+    Mutation mutation = findIndexMutation(key);
+    return mutation == null ? store.get(Keyspace.INDEX, key) : mutation.value();
   }
 
   /** Like {@link #getIndexValue}, with the read of the store left to any thread. */
   public Supplier<byte @Nullable []> prepareIndexRead(byte[] key) {
-    Mutation mutation = indexMutations.get(key);
+    Mutation mutation = findIndexMutation(key);
     return () -> mutation == null ? store.get(Keyspace.INDEX, key) : mutation.value();
   }
 
@@ -53,7 +63,7 @@ public final class StateTransaction {
 
   /**
    * Scans {@link Keyspace#INDEX}, including this transaction's mutations, which {@code visitor}
-   * must not change.
+   * must not change. The range must have no key for which {@link StateKeys#isUnscannedKey} is true.
    */
   public void scanIndex(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
     var scan = new MergingScan(indexMutations.subMap(fromKey, toKey).values().iterator(), visitor);
@@ -62,7 +72,7 @@ public final class StateTransaction {
   }
 
   int getMutationCount() {
-    return indexMutations.size() + otherMutations.size();
+    return indexMutations.size() + unsortedIndexMutations.size() + otherMutations.size();
   }
 
   /** Includes the values that later mutations have replaced. */
@@ -74,17 +84,46 @@ public final class StateTransaction {
     List<Mutation> mutations = new ArrayList<>(otherMutations);
     mutations.addAll(taskMutations);
     mutations.addAll(indexMutations.values());
+    mutations.addAll(unsortedIndexMutations.values());
     store.write(appliedIndex, mutations);
     otherMutations = new ArrayList<>();
     indexMutations.clear();
+    unsortedIndexMutations = new HashMap<>();
     valueBytes = 0;
   }
 
+  private @Nullable Mutation findIndexMutation(byte[] key) {
+    return StateKeys.isUnscannedKey(key)
+        ? unsortedIndexMutations.get(new Key(key))
+        : indexMutations.get(key);
+  }
+
   private void addMutation(Mutation mutation) {
-    if (mutation.keyspace() == Keyspace.INDEX) {
-      indexMutations.put(mutation.key(), mutation);
-    } else {
+    if (mutation.keyspace() != Keyspace.INDEX) {
       otherMutations.add(mutation);
+    } else if (StateKeys.isUnscannedKey(mutation.key())) {
+      unsortedIndexMutations.put(new Key(mutation.key()), mutation);
+    } else {
+      indexMutations.put(mutation.key(), mutation);
+    }
+  }
+
+  /** It is comparable, so that keys with one hash code do not make the map slow. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Key(byte[] bytes) implements Comparable<Key> {
+    @Override
+    public int compareTo(Key other) {
+      return Arrays.compareUnsigned(bytes, other.bytes);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key key && Arrays.equals(bytes, key.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.hashCode(bytes);
     }
   }
 

@@ -80,29 +80,25 @@ public final class StepTable {
   /** {@code record} is a serialized {@link OpenStepRecord}. */
   public OpenStep createStep(Task task, int stepIndex, Slice record) {
     tasks.editProgress(task);
-    StepList.addLatestStep(task, OpenStep.allocateStep(memory, stepIndex, record));
-    return indexStep(new OpenStep(task, stepIndex));
+    return addLatestStep(task, stepIndex, record);
   }
 
   public void updateStep(OpenStep step, OpenStepRecord record) {
     tasks.editProgress(step.getTask());
-    setIndexed(step, false);
+    removeFromListing(step);
     step.putBytes(Slice.encodeMessage(record));
-    step.setFlag(Flag.SAVED, false);
     indexStep(step);
   }
 
   public void removeStep(OpenStep step) {
     Task task = step.getTask();
     tasks.editProgress(task);
-    setIndexed(step, false);
+    removeFromListing(step);
     setTimer(step, Long.MAX_VALUE);
     if (step.hasFlag(Flag.STORED)) {
       transaction.deleteValue(Keyspace.LIVE, step.encodeKey());
     }
-    int address = step.findAddress();
-    StepList.replaceAddress(task, step.getIndex(), address, RecordPool.NONE);
-    memory.blobs.releaseBlob(address);
+    step.releaseBlob();
     if (task.getOpenStepCount() == 0) {
       tasksWithCalls.clear(task.number);
     }
@@ -110,16 +106,20 @@ public final class StepTable {
 
   /** Must precede the task's earlier steps. */
   void loadLatestStep(Task task, Slice record) {
-    int stepIndex = readStepIndex(record);
-    StepList.addLatestStep(task, OpenStep.allocateStep(memory, stepIndex, record));
-    indexStep(new OpenStep(task, stepIndex));
+    addLatestStep(task, readStepIndex(record), record);
+  }
+
+  private OpenStep addLatestStep(Task task, int stepIndex, Slice record) {
+    var step = new OpenStep(task, stepIndex);
+    StepList.addLatestStep(task, step.allocateBlob(record));
+    return indexStep(step);
   }
 
   /** Must be called in step order. */
   void loadEarlierStep(Task task, Slice record) {
-    int stepIndex = readStepIndex(record);
-    StepList.addEarlierStep(task, OpenStep.allocateStep(memory, stepIndex, record));
-    indexStep(new OpenStep(task, stepIndex)).markSaved();
+    var step = new OpenStep(task, readStepIndex(record));
+    StepList.addEarlierStep(task, step.allocateBlob(record));
+    indexStep(step).markSaved();
   }
 
   private static int readStepIndex(Slice record) {
@@ -128,10 +128,15 @@ public final class StepTable {
 
   private OpenStep indexStep(OpenStep step) {
     OpenStepFields fields = step.getFields();
-    if (fields.isCall()) {
+    if (step.isCall()) {
       tasksWithCalls.set(step.getTask().number);
     }
-    setIndexed(step, true);
+    if (fields.state == STEP_STATE_UNRESOLVED) {
+      setListed(step, true);
+    } else if (fields.getOverdueMillis() != Long.MAX_VALUE) {
+      step.setFlag(Flag.AWAITS_LISTING, true);
+      stepsByOverdueTime.add(step);
+    }
     setTimer(step, fields.getTimerMillis());
     return step;
   }
@@ -139,22 +144,19 @@ public final class StepTable {
   private void setTimer(OpenStep step, long dueAtMillis) {
     int address = step.findAddress();
     int number = memory.blobs.getInt(address, OpenStep.TIMER_NUMBER);
-    memory.blobs.putInt(
-        address,
-        OpenStep.TIMER_NUMBER,
-        timers.replaceTimer(number, dueAtMillis, step.getTask(), step.getIndex()));
+    if (number != RecordPool.NONE || dueAtMillis != Long.MAX_VALUE) {
+      memory.blobs.putInt(
+          address,
+          OpenStep.TIMER_NUMBER,
+          timers.replaceTimer(number, dueAtMillis, step.getTask(), step.getIndex()));
+    }
   }
 
-  private void setIndexed(OpenStep step, boolean isIndexed) {
-    OpenStepFields fields = step.getFields();
-    if (fields.state == STEP_STATE_UNRESOLVED || step.isListed()) {
-      setListed(step, isIndexed);
-    } else if (fields.getOverdueMillis() != Long.MAX_VALUE) {
-      if (isIndexed) {
-        stepsByOverdueTime.add(step);
-      } else {
-        stepsByOverdueTime.remove(step);
-      }
+  private void removeFromListing(OpenStep step) {
+    if (step.isListed()) {
+      setListed(step, false);
+    } else if (step.hasFlag(Flag.AWAITS_LISTING)) {
+      stepsByOverdueTime.remove(step);
     }
   }
 

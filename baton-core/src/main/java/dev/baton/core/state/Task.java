@@ -23,6 +23,7 @@ import dev.baton.protocol.wire.WireReader;
 import dev.baton.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,7 @@ public final class Task extends TaskRecord {
   /** Returns a task without progress and without a group. */
   static Task allocateTask(TaskMemory memory, Slice header) {
     int number = memory.tasks.allocateRecord();
-    boolean hasTraceParent = false;
+    int flags = 0;
     for (var field = new WireReader(header); field.readField(); ) {
       switch (field.getFieldNumber()) {
         case TaskHeader.INSTANCE_FIELD_NUMBER ->
@@ -55,13 +56,14 @@ public final class Task extends TaskRecord {
             memory.tasks.putLong(number, STARTED_AT_MILLIS, field.getLong());
         case TaskHeader.TIMEOUT_AT_MILLIS_FIELD_NUMBER ->
             memory.tasks.putLong(number, TIMEOUT_AT_MILLIS, field.getLong());
-        case TaskHeader.TRACE_PARENT_FIELD_NUMBER -> hasTraceParent = true;
+        case TaskHeader.TRACE_PARENT_FIELD_NUMBER -> flags |= Flag.HAS_TRACE_PARENT;
+        case TaskHeader.LABELS_FIELD_NUMBER -> flags |= Flag.HAS_LABELS;
         default -> {}
       }
     }
     Task task = memory.getTask(number);
     task.putBlob(HEADER_ADDRESS, header);
-    task.setFlag(Flag.HAS_TRACE_PARENT, hasTraceParent);
+    task.setFlag(flags, true);
     return task;
   }
 
@@ -109,9 +111,7 @@ public final class Task extends TaskRecord {
     return getProgress()
         .writeFields(archived, /* latestStep= */ null)
         .finishMessage(progressOffset)
-        .writeMessage(
-            ArchivedTask.LAST_OWNERSHIP_FIELD_NUMBER,
-            getGroup().record.toBuilder().clearId().build())
+        .writeMessage(ArchivedTask.LAST_OWNERSHIP_FIELD_NUMBER, getGroup().record)
         .getSlice()
         .copyBytes();
   }
@@ -133,7 +133,7 @@ public final class Task extends TaskRecord {
 
   /** Returns whether a start with {@code digest} repeats this task's. */
   public boolean hasDigest(ByteString digest) {
-    ByteString savedDigest = getHeader().getDigest();
+    ByteString savedDigest = getDigest();
     return savedDigest.equals(digest)
         || (isExpired() && savedDigest.equals(truncateDigest(digest)));
   }
@@ -152,8 +152,7 @@ public final class Task extends TaskRecord {
   }
 
   Slice getIdBytes() {
-    return WireReader.findField(getBlob(HEADER_ADDRESS), TaskHeader.TASK_ID_FIELD_NUMBER)
-        .getSlice();
+    return findHeaderField(TaskHeader.TASK_ID_FIELD_NUMBER).getSlice();
   }
 
   TaskKey buildKey() {
@@ -178,8 +177,27 @@ public final class Task extends TaskRecord {
     return getBlob(HEADER_ADDRESS).parseMessage(TaskHeader.parser());
   }
 
+  public ByteString getDigest() {
+    return findHeaderField(TaskHeader.DIGEST_FIELD_NUMBER).getSlice().copyByteString();
+  }
+
+  public String getType() {
+    return findHeaderField(TaskHeader.TYPE_FIELD_NUMBER).getSlice().decodeText();
+  }
+
+  /** Returns a copy. */
+  public Map<String, String> getLabels() {
+    return hasFlag(Flag.HAS_LABELS) ? getHeader().getLabelsMap() : Map.of();
+  }
+
+  private WireReader findHeaderField(int fieldNumber) {
+    return WireReader.findField(getBlob(HEADER_ADDRESS), fieldNumber);
+  }
+
   public String getTraceParent() {
-    return hasFlag(Flag.HAS_TRACE_PARENT) ? getHeader().getTraceParent() : "";
+    return hasFlag(Flag.HAS_TRACE_PARENT)
+        ? findHeaderField(TaskHeader.TRACE_PARENT_FIELD_NUMBER).getSlice().decodeText()
+        : "";
   }
 
   public Progress getProgress() {
@@ -198,9 +216,8 @@ public final class Task extends TaskRecord {
   }
 
   public @Nullable OpenStep findOpenStep(int stepIndex) {
-    return StepList.findAddress(this, stepIndex) == RecordPool.NONE
-        ? null
-        : new OpenStep(this, stepIndex);
+    var step = new OpenStep(this, stepIndex);
+    return step.findAddress() == RecordPool.NONE ? null : step;
   }
 
   /** Returns a copy, in step order. */
@@ -232,7 +249,10 @@ public final class Task extends TaskRecord {
     return isFinished()
         && getProgress().getState() != TASK_STATE_COMPLETED
         && !getProgress().getTerminated()
-        && getProgress().buildMessage().getDeclaredNotAppliedAtMillis() != 0;
+        && getProgress()
+                .findField(TaskProgress.DECLARED_NOT_APPLIED_AT_MILLIS_FIELD_NUMBER)
+                .getLong()
+            != 0;
   }
 
   /** Returns whether only the task's ID and digest are still retained. */
@@ -294,22 +314,23 @@ public final class Task extends TaskRecord {
   }
 
   public TaskSummary buildSummary(boolean isHeld) {
-    TaskHeader header = getHeader();
     OwnershipGroup group = getGroup();
     TaskSummary.Builder summary =
         TaskSummary.newBuilder()
             .setTaskId(getId())
             .setInstance(getInstance())
-            .setType(header.getType())
+            .setType(getType())
             .setTypeVersion(getProgress().getTypeVersion())
             .setState(getProgress().getState())
-            .putAllLabels(header.getLabelsMap())
-            .setStartedAtMillis(header.getStartedAtMillis())
+            .setStartedAtMillis(getStartedAtMillis())
             .setFinishedAtMillis(
-                isFinished() ? getProgress().buildMessage().getFinishedAtMillis() : 0)
+                getProgress().findField(TaskProgress.FINISHED_AT_MILLIS_FIELD_NUMBER).getLong())
             .setOwnerEpoch(group.getEpoch())
             .setHeld(isHeld)
             .setCursor(ByteString.copyFrom(StateKeys.encodeArchiveKey(getId())));
+    if (hasFlag(Flag.HAS_LABELS)) {
+      summary.putAllLabels(getLabels());
+    }
     if (group.record.hasOwner()) {
       summary.setOwner(group.record.getOwner());
     }

@@ -22,8 +22,8 @@ final class TaskMemory {
   /** The sum over the tasks that are not archived. */
   long liveHistoryBytes;
 
-  /** Counts the writes of open steps, so that a view can tell whether its copy is current. */
-  int lastStepRevision;
+  /** Counts the changes of all open steps, so that a view can tell at once that it is current. */
+  long stepChangeCount;
 
   private final List<@Nullable OwnershipGroup> groupsByNumber = new ArrayList<>();
   private final IntList freeGroupNumbers = new IntList();

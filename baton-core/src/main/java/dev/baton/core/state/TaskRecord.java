@@ -58,23 +58,24 @@ abstract class TaskRecord {
 
     // These repeat what the two serialized messages say.
 
-    static final int HAS_TRACE_PARENT = 1 << 1;
-    static final int CANCEL_REQUESTED = 1 << 2;
-    static final int COMPENSATING = 1 << 3;
-    static final int TERMINATED = 1 << 4;
-    static final int HAS_SKIPPED_COMPENSATION = 1 << 5;
-    static final int HAS_QUEUED_SIGNALS = 1 << 6;
+    static final int HAS_LABELS = 1 << 1;
+    static final int HAS_TRACE_PARENT = 1 << 2;
+    static final int CANCEL_REQUESTED = 1 << 3;
+    static final int COMPENSATING = 1 << 4;
+    static final int TERMINATED = 1 << 5;
+    static final int HAS_SKIPPED_COMPENSATION = 1 << 6;
+    static final int HAS_QUEUED_SIGNALS = 1 << 7;
 
     // These are not replicated.
-    static final int ARCHIVED = 1 << 7;
-    static final int HALTED = 1 << 8;
-    static final int AWAITS_LATE_SUCCESS = 1 << 9;
-    static final int CHANGED_BY_COMMAND = 1 << 10;
-    static final int UNSAVED = 1 << 11;
-    static final int HEADER_UNSAVED = 1 << 12;
+    static final int ARCHIVED = 1 << 8;
+    static final int HALTED = 1 << 9;
+    static final int AWAITS_LATE_SUCCESS = 1 << 10;
+    static final int CHANGED_BY_COMMAND = 1 << 11;
+    static final int UNSAVED = 1 << 12;
+    static final int HEADER_UNSAVED = 1 << 13;
 
     /** {@code Keyspace.LIVE} has records of the task. */
-    static final int STORED = 1 << 13;
+    static final int STORED = 1 << 14;
 
     private Flag() {}
   }

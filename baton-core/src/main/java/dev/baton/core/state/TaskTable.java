@@ -159,14 +159,15 @@ public final class TaskTable {
     transaction.putValue(
         Keyspace.INDEX,
         StateKeys.encodeArchiveKey(task.getId()),
-        Task.encodeExpiredTask(task.getHeader().getDigest()));
+        Task.encodeExpiredTask(task.getDigest()));
   }
 
   /**
-   * Replaces the record of an expired task by a hash of its ID and a prefix of its digest. Returns
+   * Replaces the record of an archived task by a hash of its ID and a prefix of its digest. Returns
    * the new key, which the caller queues for expiry.
    */
   public byte[] rememberId(String taskId, ByteString digest) {
+    unsavedArchivedTasks.remove(taskId);
     byte[] key = StateKeys.encodeRememberedIdKey(taskId);
     transaction.deleteValue(Keyspace.INDEX, StateKeys.encodeArchiveKey(taskId));
     transaction.putValue(Keyspace.INDEX, key, Task.truncateDigest(digest).toByteArray());
@@ -176,7 +177,13 @@ public final class TaskTable {
   /** Returns the live, archived or expired task with this ID. */
   public @Nullable Task findTask(String taskId) {
     Task task = findTaskOnHeap(taskId);
-    return task != null ? task : prepareStoredTaskRead(taskId).get();
+    if (task != null) {
+      return task;
+    }
+    byte[] value = transaction.getIndexValue(StateKeys.encodeArchiveKey(taskId));
+    return value != null
+        ? Task.parseArchivedTask(value)
+        : parseRememberedId(transaction.getIndexValue(StateKeys.encodeRememberedIdKey(taskId)));
   }
 
   /** Returns a read, for any thread, of an archived or expired task that is not on the heap. */
@@ -186,14 +193,14 @@ public final class TaskTable {
     return () -> {
       // An expiry moves the ID from the first key to the second, so this order cannot miss it.
       byte[] value = archiveRead.get();
-      if (value != null) {
-        return Task.parseArchivedTask(value);
-      }
-      byte[] digest = digestRead.get();
-      return digest == null
-          ? null
-          : Task.parseArchivedTask(Task.encodeExpiredTask(ByteString.copyFrom(digest)));
+      return value != null ? Task.parseArchivedTask(value) : parseRememberedId(digestRead.get());
     };
+  }
+
+  private static @Nullable Task parseRememberedId(byte @Nullable [] digest) {
+    return digest == null
+        ? null
+        : Task.parseArchivedTask(Task.encodeExpiredTask(ByteString.copyFrom(digest)));
   }
 
   /** Returns the live or archived task with this ID, unless it has expired. */
@@ -229,7 +236,7 @@ public final class TaskTable {
     task.putBlob(
         TaskRecord.HEADER_ADDRESS,
         Slice.encodeMessage(task.getHeader().toBuilder().putAllLabels(labels).build()));
-    task.setFlag(Flag.HEADER_UNSAVED, true);
+    task.setFlag(Flag.HEADER_UNSAVED | Flag.HAS_LABELS, true);
     editProgress(task);
   }
 
@@ -319,7 +326,7 @@ public final class TaskTable {
   private void archiveTask(Task task, long nowMillis) {
     liveTasks.removeTask(task);
     leaveGroup(task);
-    task.markArchived(task.getGroup().record);
+    task.markArchived(task.getGroup().getArchivedRecord());
     events.markArchived(task);
     SearchIndex.addTask(transaction, task);
     queueForExpiry(task, nowMillis);

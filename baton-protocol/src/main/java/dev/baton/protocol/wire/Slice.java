@@ -2,15 +2,22 @@ package dev.baton.protocol.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A range of an array. It is valid only until the array's owner reuses that range. */
 public final class Slice {
   public static final Slice EMPTY = wrapArray(new byte[0]);
+
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] array;
   private final int offset;
@@ -62,6 +69,28 @@ public final class Slice {
 
   public byte[] copyBytes() {
     return Arrays.copyOfRange(array, offset, offset + length);
+  }
+
+  public ByteString copyByteString() {
+    return ByteString.copyFrom(array, offset, length);
+  }
+
+  /** Returns the fixed64 at {@code index}, which counts bytes. */
+  public long getLong(int index) {
+    return (long) LONG.get(array, offset + index);
+  }
+
+  /** Returns the length of {@link #decodeText}, without decoding ASCII. */
+  public int countChars() {
+    long bits = 0;
+    int index = 0;
+    for (; index + Long.BYTES <= length; index += Long.BYTES) {
+      bits |= getLong(index);
+    }
+    for (; index < length; index++) {
+      bits |= array[offset + index];
+    }
+    return (bits & 0x8080808080808080L) == 0 ? length : decodeText().length();
   }
 
   public String decodeText() {

@@ -37,6 +37,7 @@ public final class WireReader {
         return field;
       }
     }
+    field.tag = 0;
     field.value = 0;
     return field;
   }
@@ -75,6 +76,11 @@ public final class WireReader {
       }
     }
     return new Slice(bytes, startOffset, offset - startOffset);
+  }
+
+  /** Returns false if {@link #findField} has found no field. */
+  public boolean isPresent() {
+    return tag != 0;
   }
 
   public int getFieldNumber() {
@@ -129,6 +135,11 @@ public final class WireReader {
   }
 
   private long readVarint() {
+    // Most tags and lengths have one byte.
+    return offset < endOffset && bytes[offset] >= 0 ? bytes[offset++] : readLongVarint();
+  }
+
+  private long readLongVarint() {
     long result = 0;
     for (int shift = 0, index = offset; index < endOffset && shift < Long.SIZE; shift += 7) {
       byte next = bytes[index++];
