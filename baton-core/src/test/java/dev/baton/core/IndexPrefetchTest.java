@@ -14,20 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class IndexPrefetchTest extends ShardFixture {
-  @Test
-  void readsEachKeyThatStartReads() {
-    var prefetchedStore = new ObservedStore(store);
-    observedStore.readKeys.clear();
-
-    IndexPrefetch.prefetchStarts(
-        prefetchedStore,
-        LogEntry.newBuilder()
-            .addCommands(Command.newBuilder().setStartTask(buildStart(TASK_ID)))
-            .build());
-    startTask(TASK_ID);
-
-    assertThat(prefetchedStore.readKeys).isNotEmpty().isEqualTo(observedStore.readKeys);
-  }
+  
 
   @Test
   void readsEachTaskWithinLookaheadOnce() {

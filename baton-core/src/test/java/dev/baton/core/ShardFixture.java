@@ -1,5 +1,6 @@
 package dev.baton.core;
 
+import org.jspecify.annotations.Nullable;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
@@ -76,6 +77,10 @@ abstract class ShardFixture {
   ObservedStore observedStore;
   long term;
   int readCount;
+
+/** Collects the reads instead of running them, unless it is null. */
+@Nullable Deque<Runnable> pendingReads;
+
   int historyReadFailureCount;
   boolean areAllVotersAlive;
   Allowance allowance = Allowance.UNLIMITED;
@@ -117,8 +122,7 @@ abstract class ShardFixture {
                 (shardIndex, command, callback) -> forwardedCommands.add(command),
                 shardQueue::add,
                 read -> {
-                  readCount++;
-                  read.run();
+                  readCount++; if (pendingReads == null) { read.run(); } else { pendingReads.add(read); }
                 },
                 new MinimumCommitLatency(),
                 new ShardMetrics() {
@@ -218,6 +222,12 @@ abstract class ShardFixture {
     while (!shardQueue.isEmpty()) {
       shardQueue.remove().run();
     }
+  }
+
+  List<LogEntry> takeProposedEntries() {
+    List<LogEntry> entries = List.copyOf(proposedEntries);
+    proposedEntries.clear();
+    return entries;
   }
 
   void commitEntries() {

@@ -69,7 +69,7 @@ final class TaskApplier {
   }
 
   CommandResult applyStart(StartTask command) {
-    Task existing = tasks.findTask(command.getTaskId());
+    Task existing = tasks.findStartedTask(command);
     if (existing != null) {
       return existing.hasDigest(command.getDigest())
           ? CommandResults.DUPLICATE

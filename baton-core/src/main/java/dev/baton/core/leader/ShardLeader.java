@@ -46,6 +46,7 @@ public final class ShardLeader implements ApplyObserver {
   private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
   private final InFlightValidator inFlightCalls;
+private final StartProposer starts;
 
   private @Nullable Handover handover;
 
@@ -99,7 +100,8 @@ public final class ShardLeader implements ApplyObserver {
     resumer = new SuspensionResumer(context, owners);
     inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
     inFlightCalls = new InFlightValidator(context, dispatcher, inheritedPermits);
-    stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
+    starts = new StartProposer(context);
+stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
     DataLoss loss = new DataLossDetector(replica, state, election).findLoss();
     if (loss != null) {
       proposeDataLoss(loss);
@@ -188,8 +190,7 @@ public final class ShardLeader implements ApplyObserver {
     }
     if (refusal != null) {
       callback.accept(refusal);
-    } else if (command.hasResolveEffect()) {
-      dispatcher.proposeResolution(command, callback);
+    } else if (command.hasStartTask()) { starts.submitStart(versioned, callback); } else if (command.hasResolveEffect()) { dispatcher.proposeResolution(command, callback);
     } else if (command.hasCancelTask()) {
       dispatcher.proposeCancellation(command, callback);
     } else if (command.hasTerminateTask()) {
@@ -201,7 +202,7 @@ public final class ShardLeader implements ApplyObserver {
     } else if (changesVersion) {
       assigner.proposeVersionChange(command, callback);
     } else {
-      context.proposals().addCommand(versioned, callback);
+      context.proposals().addCommand(command, callback);
     }
   }
 
@@ -209,6 +210,7 @@ public final class ShardLeader implements ApplyObserver {
     ProposalQueue proposals = context.proposals();
     context.clock().sampleWallClocks();
     proposals.raiseEntryFormat(context.environment().peers().getCommonEntryFormat());
+starts.proposeStarts();
     if (!context.lease().isReleased() && !isDataLossUnapplied) {
       inheritedPermits.proposeExpiries(reconciliation::scheduleUnsentCalls);
       if (handover == null && mayChangeEpochs()) {
@@ -245,7 +247,7 @@ public final class ShardLeader implements ApplyObserver {
   public void stopLeading() {
     context.lease().release();
     context.state().getOwnership().getGroups().forEach(owners::revokeGroup);
-    context.proposals().abortCommands();
+    context.proposals().abortCommands(); starts.proposeStarts();
     dispatcher.reportUnusedPermits();
   }
 
@@ -265,11 +267,11 @@ public final class ShardLeader implements ApplyObserver {
   public void onStateChanged(Task task) {
     if (!task.isActive()) {
       long ageMillis =
-          context.state().getCalendarMillis(task) - task.getHeader().getStartedAtMillis();
+          context.state().getCalendarMillis(task) - task.getStartedAtMillis();
       context
           .environment()
           .metrics()
-          .recordTaskOutcome(task.getHeader().getType(), task.getProgress().getState(), ageMillis);
+          .recordTaskOutcome(task.getType(), task.getProgress().getState(), ageMillis);
     }
   }
 

@@ -138,8 +138,7 @@ final class TimerScheduler {
   /** The other timers only list a waiting call or defer a compensation. */
   private static boolean wakesTask(Timer timer, long nowMillis) {
     OpenStep step = findStep(timer);
-    return step == null
-        || step.getDueAtMillis() <= nowMillis;
+    return step == null || step.getDueAtMillis() <= nowMillis;
   }
 
   /** Returns null for the timeout of the task. */

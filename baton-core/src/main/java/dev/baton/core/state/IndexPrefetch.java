@@ -16,15 +16,7 @@ import java.util.Arrays;
 public final class IndexPrefetch {
   private IndexPrefetch() {}
 
-  public static void prefetchStarts(StateReader reader, LogEntry entry) {
-    for (Command command : entry.getCommandsList()) {
-      String taskId = command.getStartTask().getTaskId();
-      if (command.hasStartTask()
-          && reader.get(Keyspace.INDEX, StateKeys.encodeArchiveKey(taskId)) == null) {
-        reader.get(Keyspace.INDEX, StateKeys.encodeRememberedIdKey(taskId));
-      }
-    }
-  }
+  
 
   /**
    * Prefetches the expiry of the {@code taskCount} tasks after {@code expiredKey}, except those up

@@ -1,5 +1,6 @@
 package dev.baton.core.state;
 
+import dev.baton.protocol.StartTask;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -51,6 +52,9 @@ public final class TaskTable {
   private final EventBuffer events;
   private final TaskMemory memory;
   private final TaskIndex liveTasks;
+
+/** Every task with a higher instance is live. It differs between replicas. */
+long maxArchivedInstance;
 
   TaskTable(
       StateTransaction transaction,
@@ -184,6 +188,13 @@ public final class TaskTable {
     return value != null
         ? Task.parseArchivedTask(value)
         : parseRememberedId(transaction.getIndexValue(StateKeys.encodeRememberedIdKey(taskId)));
+  }
+
+  /** As {@link #findTask}, for the ID of {@code start}, but without the store if the leader has read it. */
+  public @Nullable Task findStartedTask(StartTask start) {
+    return start.hasUnusedUntilInstance() && start.getUnusedUntilInstance() >= maxArchivedInstance
+        ? findLiveTask(start.getTaskId())
+        : findTask(start.getTaskId());
   }
 
   /** Returns a read, for any thread, of an archived or expired task that is not on the heap. */
@@ -324,7 +335,7 @@ public final class TaskTable {
   }
 
   private void archiveTask(Task task, long nowMillis) {
-    liveTasks.removeTask(task);
+    liveTasks.removeTask(task); maxArchivedInstance = Math.max(maxArchivedInstance, task.getInstance());
     leaveGroup(task);
     task.markArchived(task.getGroup().getArchivedRecord());
     events.markArchived(task);

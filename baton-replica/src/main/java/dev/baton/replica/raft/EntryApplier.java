@@ -153,16 +153,6 @@ final class EntryApplier {
     isWitness = false;
   }
 
-  /** Uses the time until {@code entries} commit to read what their apply needs from the disk. */
-  void prefetchEntries(List<Entry> entries) {
-    GuardedStore store = loadedStore;
-    for (Entry entry : entries) {
-      if (store != null && entry.payload() instanceof EntryPayload payload) {
-        store.getDelegate().prefetchEntry(payload::parseEntry);
-      }
-    }
-  }
-
   synchronized void addEntries(Event.EntriesCommitted committed) {
     commitIndex = committed.lastIndex();
     addPendingEntries(committed.cachedEntries());

@@ -314,7 +314,6 @@ public final class RaftLoop implements Executor, Closeable {
         if (node.isLeading()) {
           schedule.recordProposal(append.shard(), append.entries().getLast().index(), nowNanos);
         }
-        runForNode(node, target -> target.prefetchEntries(append.entries()));
       }
     }
     for (Event event : output.events()) {

@@ -321,10 +321,6 @@ public final class RaftNode {
     return !appends.isRefusing();
   }
 
-  void prefetchEntries(List<Entry> entries) {
-    applier.prefetchEntries(entries);
-  }
-
   void handleEvent(Event event) {
     Replica replica = requireNonNull(core);
     switch (event) {

@@ -28,9 +28,7 @@ final class Prefetcher {
     isEnabled = sizeBytes >= MIN_INDEX_BYTES;
   }
 
-  void prefetchEntry(Supplier<LogEntry> entry) {
-    submitReads(() -> IndexPrefetch.prefetchStarts(store, entry.get()));
-  }
+  
 
   void prefetchExpiries(byte[] expiredKey) {
     submitReads(() -> readExpiries(expiredKey));

@@ -258,10 +258,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     prefetcher.prefetchExpiries(expiredKey);
   }
 
-  /** Reads in the background what apply will read for the starts in a log entry. */
-  public void prefetchEntry(Supplier<LogEntry> entry) {
-    prefetcher.prefetchEntry(entry);
-  }
+  
+  
 
   /**
    * Atomically deletes everything but the histories, and applies {@code mutations}. The store is

@@ -1,5 +1,6 @@
 package dev.baton.storage.store;
 
+import dev.baton.core.state.HistoryCatalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -426,13 +427,13 @@ class HistoryStoreTest {
   }
 
   @Test
-  void readsIdOfStartInBackgroundIfIndexIsLarge() throws IOException {
+  void readsNextExpiryInBackgroundIfIndexIsLarge() throws IOException {
     openStore(new Disk());
     writeCorruptIndexValue("task", /* sizeBytes= */ 33 << 20);
-    var entry = LogEntry.newBuilder();
-    entry.addCommandsBuilder().getStartTaskBuilder().setTaskId("task");
+    byte[] queueKey = StateKeys.encodeExpiryKey(StateKeys.HISTORY_EXPIRY, 1, 1);
+    store.write(2, List.of(new Mutation(Keyspace.INDEX, queueKey, "task".getBytes(UTF_8))));
 
-    store.prefetchEntry(entry::build);
+    store.prefetchExpiries(HistoryCatalog.getCursorAt(0));
 
     await().until(() -> failures.stream().anyMatch(StoreException::isCorruption));
   }

@@ -76,12 +76,10 @@ final class AgedIndex implements AutoCloseable {
       index.finishTasks(idCount / 6, Long.MAX_VALUE);
     }
     System.out.println("with_retained_tasks_bytes=" + StoreSizes.measureSizes(stateDirectory));
-    for (boolean prefetches : new boolean[] {false, true}) {
-      try (var index = new AgedIndex(stateDirectory)) {
-        index.printStartReads(prefetches);
-      }
-    }
     try (var index = new AgedIndex(stateDirectory)) {
+ index.printStartReads();
+ }
+try (var index = new AgedIndex(stateDirectory)) {
       index.printExpiryReads();
       index.printCopyCost(directory.resolve("copy"));
       long startNanos = readProcessCpuNanos();
@@ -142,17 +140,13 @@ final class AgedIndex implements AutoCloseable {
     }
   }
 
-  private void printStartReads(boolean prefetches) throws IOException, InterruptedException {
+  /** On a server, a read thread of the leader makes these reads. */
+  private void printStartReads() throws IOException {
     long readCount = 0;
     for (int count = 0; count < MEASURED_ENTRY_COUNT; count++) {
-      LogEntry entry = buildStarts().build();
-      if (prefetches) {
-        store.prefetchEntry(() -> entry);
-        Thread.sleep(PREFETCH_DELAY);
-      }
-      readCount += countReads(entry);
+      readCount += countReads(buildStarts().build());
     }
-    printReads("start prefetch=" + prefetches, (double) readCount / MEASURED_ENTRY_COUNT);
+    printReads("start", (double) readCount / MEASURED_ENTRY_COUNT);
   }
 
   /** The first expiry after the store has opened is the only one that is not prefetched. */
