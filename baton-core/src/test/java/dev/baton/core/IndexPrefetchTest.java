@@ -7,14 +7,11 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.state.HistoryCatalog;
 import dev.baton.core.state.IndexPrefetch;
 import dev.baton.core.state.StateKeys;
-import dev.baton.protocol.Command;
-import dev.baton.protocol.LogEntry;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class IndexPrefetchTest extends ShardFixture {
-  
 
   @Test
   void readsEachTaskWithinLookaheadOnce() {

@@ -1,6 +1,5 @@
 package dev.baton.core;
 
-import org.jspecify.annotations.Nullable;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
@@ -56,6 +55,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A shard leader on a manual clock, whose log commits only when the test says so. */
@@ -78,8 +78,8 @@ abstract class ShardFixture {
   long term;
   int readCount;
 
-/** Collects the reads instead of running them, unless it is null. */
-@Nullable Deque<Runnable> pendingReads;
+  /** Collects the reads instead of running them, unless it is null. */
+  @Nullable Deque<Runnable> pendingReads;
 
   int historyReadFailureCount;
   boolean areAllVotersAlive;
@@ -122,7 +122,12 @@ abstract class ShardFixture {
                 (shardIndex, command, callback) -> forwardedCommands.add(command),
                 shardQueue::add,
                 read -> {
-                  readCount++; if (pendingReads == null) { read.run(); } else { pendingReads.add(read); }
+                  readCount++;
+                  if (pendingReads == null) {
+                    read.run();
+                  } else {
+                    pendingReads.add(read);
+                  }
                 },
                 new MinimumCommitLatency(),
                 new ShardMetrics() {

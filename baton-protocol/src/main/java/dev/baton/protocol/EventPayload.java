@@ -2,7 +2,10 @@ package dev.baton.protocol;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import dev.baton.protocol.wire.Slice;
+import dev.baton.protocol.wire.WireReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -57,36 +60,34 @@ public record EventPayload(int offset, int length) {
 
   /**
    * Returns an empty range if the remaining bytes of {@code event} have no payload, or are
-   * malformed.
+   * malformed. {@code event} must have an array.
    */
   public static EventPayload findPayload(ByteBuffer event) {
+    int startOffset = event.arrayOffset() + event.position();
     try {
-      return findPayload(CodedInputStream.newInstance(event), EVENT);
-    } catch (IOException e) {
+      Slice payload =
+          findPayload(
+              new WireReader(new Slice(event.array(), startOffset, event.remaining())), EVENT);
+      return payload.isEmpty()
+          ? NONE
+          : new EventPayload(payload.getOffset() - startOffset, payload.getLength());
+    } catch (UncheckedIOException e) {
       return NONE;
     }
   }
 
-  private static EventPayload findPayload(CodedInputStream input, FieldTree tree)
-      throws IOException {
-    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-      FieldTree child = tree.findChild(tag);
-      if (child == null) {
-        input.skipField(tag);
-        continue;
+  private static Slice findPayload(WireReader field, FieldTree tree) {
+    while (field.readField()) {
+      FieldTree child = tree.findChild(field.getTag());
+      if (child != null) {
+        Slice payload =
+            child.children.length == 0 ? field.getSlice() : findPayload(field.openMessage(), child);
+        if (!payload.isEmpty()) {
+          return payload;
+        }
       }
-      int length = input.readRawVarint32();
-      int outerLimit = input.pushLimit(length);
-      EventPayload payload =
-          child.children.length == 0
-              ? new EventPayload(input.getTotalBytesRead(), length)
-              : findPayload(input, child);
-      if (payload.length() > 0) {
-        return payload;
-      }
-      input.popLimit(outerLimit);
     }
-    return NONE;
+    return Slice.EMPTY;
   }
 
   public static byte[] buildOutline(byte[] event) {

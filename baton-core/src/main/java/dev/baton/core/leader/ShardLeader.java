@@ -46,7 +46,7 @@ public final class ShardLeader implements ApplyObserver {
   private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
   private final InFlightValidator inFlightCalls;
-private final StartProposer starts;
+  private final StartProposer starts;
 
   private @Nullable Handover handover;
 
@@ -101,7 +101,7 @@ private final StartProposer starts;
     inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
     inFlightCalls = new InFlightValidator(context, dispatcher, inheritedPermits);
     starts = new StartProposer(context);
-stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
+    stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
     DataLoss loss = new DataLossDetector(replica, state, election).findLoss();
     if (loss != null) {
       proposeDataLoss(loss);
@@ -190,7 +190,10 @@ stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
     }
     if (refusal != null) {
       callback.accept(refusal);
-    } else if (command.hasStartTask()) { starts.submitStart(versioned, callback); } else if (command.hasResolveEffect()) { dispatcher.proposeResolution(command, callback);
+    } else if (command.hasStartTask()) {
+      starts.submitStart(versioned, callback);
+    } else if (command.hasResolveEffect()) {
+      dispatcher.proposeResolution(command, callback);
     } else if (command.hasCancelTask()) {
       dispatcher.proposeCancellation(command, callback);
     } else if (command.hasTerminateTask()) {
@@ -210,7 +213,7 @@ stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
     ProposalQueue proposals = context.proposals();
     context.clock().sampleWallClocks();
     proposals.raiseEntryFormat(context.environment().peers().getCommonEntryFormat());
-starts.proposeStarts();
+    starts.proposeStarts();
     if (!context.lease().isReleased() && !isDataLossUnapplied) {
       inheritedPermits.proposeExpiries(reconciliation::scheduleUnsentCalls);
       if (handover == null && mayChangeEpochs()) {
@@ -247,7 +250,8 @@ starts.proposeStarts();
   public void stopLeading() {
     context.lease().release();
     context.state().getOwnership().getGroups().forEach(owners::revokeGroup);
-    context.proposals().abortCommands(); starts.proposeStarts();
+    context.proposals().abortCommands();
+    starts.proposeStarts();
     dispatcher.reportUnusedPermits();
   }
 
@@ -266,8 +270,7 @@ starts.proposeStarts();
   @Override
   public void onStateChanged(Task task) {
     if (!task.isActive()) {
-      long ageMillis =
-          context.state().getCalendarMillis(task) - task.getStartedAtMillis();
+      long ageMillis = context.state().getCalendarMillis(task) - task.getStartedAtMillis();
       context
           .environment()
           .metrics()

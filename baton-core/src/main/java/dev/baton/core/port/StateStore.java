@@ -15,7 +15,7 @@ public interface StateStore extends StateReader {
   /**
    * Adds events to {@link Keyspace#HISTORY}, at the latest with the next {@link #write}. A scan
    * within one task finds them at once. The replay of a log may append an event again, which
-   * replaces it.
+   * replaces it. Each run must be of another task.
    */
   void appendEvents(List<EventRun> runs);
 

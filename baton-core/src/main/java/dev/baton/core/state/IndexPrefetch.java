@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
-import dev.baton.protocol.Command;
-import dev.baton.protocol.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -15,8 +13,6 @@ import java.util.Arrays;
  */
 public final class IndexPrefetch {
   private IndexPrefetch() {}
-
-  
 
   /**
    * Prefetches the expiry of the {@code taskCount} tasks after {@code expiredKey}, except those up

@@ -1,6 +1,6 @@
 package dev.baton.core.state;
 
-import static dev.baton.core.state.RecordPool.NONE;
+import static dev.baton.core.memory.RecordPool.NONE;
 
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;

@@ -1,6 +1,6 @@
 package dev.baton.core.state;
 
-import static dev.baton.core.state.RecordPool.NONE;
+import static dev.baton.core.memory.RecordPool.NONE;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_ACCEPTED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED;
@@ -15,6 +15,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.baton.core.memory.RecordPool;
 import dev.baton.protocol.AttemptId;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.EffectSummary;

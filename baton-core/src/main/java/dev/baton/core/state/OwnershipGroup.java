@@ -1,5 +1,6 @@
 package dev.baton.core.state;
 
+import dev.baton.core.memory.IntList;
 import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.TaskType;
 import java.util.AbstractList;

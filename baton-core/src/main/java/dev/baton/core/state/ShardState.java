@@ -298,7 +298,8 @@ public final class ShardState {
           stored.getFormatVersion(),
           FormatVersions.OLDEST_LOG_ENTRY,
           FormatVersions.STORED_STATE);
-      record.mergeFrom(stored); tasks.maxArchivedInstance = stored.getLastInstance();
+      record.mergeFrom(stored);
+      tasks.maxArchivedInstance = stored.getLastInstance();
       hasPausedProviders = stored.getPausedProvidersCount() > 0;
       timers.advanceWheel(getTimeMillis());
     }

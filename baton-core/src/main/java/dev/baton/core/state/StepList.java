@@ -1,8 +1,11 @@
 package dev.baton.core.state;
 
-import static dev.baton.core.state.RecordPool.NONE;
+import static dev.baton.core.memory.RecordPool.NONE;
 import static dev.baton.core.state.TaskRecord.EARLIER_STEPS_ADDRESS;
 import static dev.baton.core.state.TaskRecord.LATEST_STEP_ADDRESS;
+
+import dev.baton.core.memory.BlobPool;
+import dev.baton.core.memory.RecordPool;
 
 /**
  * The addresses of a task's open steps. The task's record has that of the step that was opened

@@ -5,6 +5,7 @@ import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import dev.baton.core.memory.RecordPool;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.OpenStep.Flag;
 import dev.baton.protocol.OpenStepRecord;

@@ -8,6 +8,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
 import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.memory.RecordPool;
 import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.GroupRecord;

@@ -1,8 +1,9 @@
 package dev.baton.core.state;
 
-import static dev.baton.core.state.RecordPool.NONE;
+import static dev.baton.core.memory.RecordPool.NONE;
 
 import com.google.common.collect.AbstractIterator;
+import dev.baton.core.memory.RecordPool;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -2,6 +2,9 @@ package dev.baton.core.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.memory.BlobPool;
+import dev.baton.core.memory.IntList;
+import dev.baton.core.memory.RecordPool;
 import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.wire.WireWriter;
 import java.util.ArrayList;

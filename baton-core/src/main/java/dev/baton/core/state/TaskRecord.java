@@ -2,6 +2,7 @@ package dev.baton.core.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.baton.core.memory.RecordPool;
 import dev.baton.protocol.wire.Slice;
 import java.util.Arrays;
 

@@ -1,6 +1,5 @@
 package dev.baton.core.state;
 
-import dev.baton.protocol.StartTask;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,9 +8,11 @@ import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import dev.baton.core.memory.IntList;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.state.TaskRecord.Flag;
+import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
@@ -53,8 +54,8 @@ public final class TaskTable {
   private final TaskMemory memory;
   private final TaskIndex liveTasks;
 
-/** Every task with a higher instance is live. It differs between replicas. */
-long maxArchivedInstance;
+  /** Every task with a higher instance is live. It differs between replicas. */
+  long maxArchivedInstance;
 
   TaskTable(
       StateTransaction transaction,
@@ -190,7 +191,10 @@ long maxArchivedInstance;
         : parseRememberedId(transaction.getIndexValue(StateKeys.encodeRememberedIdKey(taskId)));
   }
 
-  /** As {@link #findTask}, for the ID of {@code start}, but without the store if the leader has read it. */
+  /**
+   * As {@link #findTask}, for the ID of {@code start}, but without the store if the leader has read
+   * it.
+   */
   public @Nullable Task findStartedTask(StartTask start) {
     return start.hasUnusedUntilInstance() && start.getUnusedUntilInstance() >= maxArchivedInstance
         ? findLiveTask(start.getTaskId())
@@ -335,7 +339,8 @@ long maxArchivedInstance;
   }
 
   private void archiveTask(Task task, long nowMillis) {
-    liveTasks.removeTask(task); maxArchivedInstance = Math.max(maxArchivedInstance, task.getInstance());
+    liveTasks.removeTask(task);
+    maxArchivedInstance = Math.max(maxArchivedInstance, task.getInstance());
     leaveGroup(task);
     task.markArchived(task.getGroup().getArchivedRecord());
     events.markArchived(task);

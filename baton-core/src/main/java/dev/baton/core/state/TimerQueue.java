@@ -1,7 +1,8 @@
 package dev.baton.core.state;
 
-import static dev.baton.core.state.RecordPool.NONE;
+import static dev.baton.core.memory.RecordPool.NONE;
 
+import dev.baton.core.memory.RecordPool;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.NavigableSet;

@@ -1,6 +1,6 @@
 package dev.baton.core.state;
 
-import static dev.baton.core.state.RecordPool.NONE;
+import static dev.baton.core.memory.RecordPool.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.state.TimerQueue.Timer;

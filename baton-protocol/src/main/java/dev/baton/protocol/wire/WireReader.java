@@ -83,6 +83,10 @@ public final class WireReader {
     return tag != 0;
   }
 
+  public int getTag() {
+    return tag;
+  }
+
   public int getFieldNumber() {
     return WireFormat.getTagFieldNumber(tag);
   }

@@ -1,12 +1,15 @@
 package dev.baton.storage.store;
 
 import static com.google.common.base.Preconditions.checkState;
+import static dev.baton.core.memory.RecordPool.NONE;
 
 import com.google.common.primitives.Bytes;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import dev.baton.core.memory.BlobPool;
+import dev.baton.core.port.EventRun;
+import dev.baton.protocol.wire.Slice;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -15,7 +18,7 @@ import org.rocksdb.WriteBatch;
 
 /**
  * The list of {@link Chunk}s of each task. The database holds the lists, except for the chunks that
- * were appended since {@link #addUnsavedChunks}. The heap holds those, and also the whole list of
+ * were appended since {@link #addUnsavedChunks}. The memory holds those, and also the whole list of
  * most live tasks.
  *
  * <p>Changes must be made from a batch editor. Any thread may read.
@@ -26,26 +29,22 @@ final class ChunkLists {
   /** The read of a longer history costs far more than that of its list. */
   private static final int MAX_CACHED_BYTES = 64 * Chunk.ENCODED_BYTES;
 
-  /** Each replaced array is garbage in the old generation. */
-  private static final int SPARE_BYTES = 4 * Chunk.ENCODED_BYTES;
+  // The offsets in a list's blob.
+  private static final int SAVED_BYTES = 0;
+  private static final int FLAGS = 4;
+  private static final int CHUNKS = 8;
 
-  private final Long2ObjectOpenHashMap<CachedList> listsByInstance = new Long2ObjectOpenHashMap<>();
+  /** The flag of a list that starts with its task's first event. */
+  private static final int COMPLETE = 1;
+
+  private static final int TASK_LIVE = 2;
+
+  /** An absent instance has the address {@code NONE}. */
+  private final Long2IntOpenHashMap addressesByInstance = new Long2IntOpenHashMap();
+
   private final LongArrayList unsavedInstances = new LongArrayList();
+  private final BlobPool lists = new BlobPool(16 << 10);
   private final Database database;
-
-  private static final class CachedList {
-    /** Whether the list starts with the task's first event. */
-    final boolean isComplete;
-
-    byte[] encodedChunks = {};
-    int sizeBytes;
-    int savedBytes;
-    boolean isTaskLive;
-
-    CachedList(boolean isComplete) {
-      this.isComplete = isComplete;
-    }
-  }
 
   ChunkLists(Database database) {
     this.database = database;
@@ -55,23 +54,38 @@ final class ChunkLists {
     return ByteBuffer.allocate(1 + Long.BYTES).put(KEY_TAG).putLong(instance).array();
   }
 
-  synchronized void appendChunks(long instance, List<Chunk> chunks, boolean isTaskLive) {
-    CachedList list = listsByInstance.get(instance);
-    if (list == null) {
-      list = new CachedList(/* isComplete= */ chunks.getFirst().firstSequence() == 0);
-      listsByInstance.put(instance, list);
+  /** Adds to the list of each run's task the chunks at the same index. */
+  synchronized void appendChunks(List<EventRun> runs, List<List<Chunk>> chunksByRun) {
+    // The cache misses of one such loop overlap.
+    int[] addresses = new int[runs.size()];
+    for (int index = 0; index < addresses.length; index++) {
+      addresses[index] = addressesByInstance.get(runs.get(index).instance());
     }
-    if (list.savedBytes == list.sizeBytes) {
-      unsavedInstances.add(instance);
+    int[] lengths = new int[runs.size()];
+    for (int index = 0; index < addresses.length; index++) {
+      lengths[index] = lists.getLength(addresses[index]);
     }
-    byte[] addition = Chunk.encodeList(chunks);
-    if (list.sizeBytes + addition.length > list.encodedChunks.length) {
-      list.encodedChunks =
-          Arrays.copyOf(list.encodedChunks, list.sizeBytes + addition.length + SPARE_BYTES);
+    for (int index = 0; index < addresses.length; index++) {
+      appendChunks(runs.get(index), chunksByRun.get(index), addresses[index], lengths[index]);
     }
-    System.arraycopy(addition, 0, list.encodedChunks, list.sizeBytes, addition.length);
-    list.sizeBytes += addition.length;
-    list.isTaskLive = isTaskLive;
+  }
+
+  private void appendChunks(EventRun run, List<Chunk> chunks, int address, int length) {
+    int savedBytes = address == NONE ? 0 : lists.getInt(address, SAVED_BYTES);
+    int flags =
+        address != NONE
+            ? lists.getInt(address, FLAGS) & COMPLETE
+            : run.firstSequence() == 0 ? COMPLETE : 0;
+    int endOffset = Math.max(CHUNKS, length);
+    if (CHUNKS + savedBytes == endOffset) {
+      unsavedInstances.add(run.instance());
+    }
+    int newAddress = lists.putSuffix(address, endOffset, Slice.wrapArray(Chunk.encodeList(chunks)));
+    lists.putInt(newAddress, SAVED_BYTES, savedBytes);
+    lists.putInt(newAddress, FLAGS, run.isTaskLive() ? flags | TASK_LIVE : flags);
+    if (newAddress != address) {
+      addressesByInstance.put(run.instance(), newAddress);
+    }
   }
 
   /**
@@ -82,13 +96,13 @@ final class ChunkLists {
     byte[] cachedChunks = {};
     boolean isComplete = false;
     synchronized (this) {
-      CachedList list = snapshot == null ? listsByInstance.get(instance) : null;
-      if (list != null) {
-        cachedChunks = Arrays.copyOf(list.encodedChunks, list.sizeBytes);
-        isComplete = list.isComplete;
+      int address = snapshot == null ? addressesByInstance.get(instance) : NONE;
+      if (address != NONE) {
+        cachedChunks = lists.getSlice(address, CHUNKS).copyBytes();
+        isComplete = (lists.getInt(address, FLAGS) & COMPLETE) != 0;
       }
     }
-    // The database is read last, because a chunk leaves the heap only once it is there.
+    // The database is read last, because a chunk leaves the memory only once it is there.
     byte[] storedChunks =
         isComplete ? null : database.getValue(snapshot, Family.CHUNKS, encodeKey(instance));
     return Chunk.decodeList(
@@ -128,21 +142,22 @@ final class ChunkLists {
   void addUnsavedChunks(WriteBatch batch) throws RocksDBException {
     unsavedInstances.sort(null);
     for (long instance : unsavedInstances.toLongArray()) {
-      CachedList list = listsByInstance.get(instance);
+      int address = addressesByInstance.get(instance);
       batch.merge(
           database.getHandle(Family.CHUNKS),
           encodeKey(instance),
-          Arrays.copyOfRange(list.encodedChunks, list.savedBytes, list.sizeBytes));
+          lists.getSlice(address, CHUNKS + lists.getInt(address, SAVED_BYTES)).copyBytes());
     }
   }
 
   /** Must follow the write of the batch that {@link #addUnsavedChunks} has edited. */
   synchronized void markSaved() {
     for (long instance : unsavedInstances.toLongArray()) {
-      CachedList list = listsByInstance.get(instance);
-      list.savedBytes = list.sizeBytes;
-      if (!list.isComplete || !list.isTaskLive || list.savedBytes > MAX_CACHED_BYTES) {
-        listsByInstance.remove(instance);
+      int address = addressesByInstance.get(instance);
+      int savedBytes = lists.getLength(address) - CHUNKS;
+      lists.putInt(address, SAVED_BYTES, savedBytes);
+      if (lists.getInt(address, FLAGS) != (COMPLETE | TASK_LIVE) || savedBytes > MAX_CACHED_BYTES) {
+        lists.releaseBlob(addressesByInstance.remove(instance));
       }
     }
     unsavedInstances.clear();
@@ -151,11 +166,12 @@ final class ChunkLists {
   /** Forgets the live tasks, which a checkpoint is about to replace. No chunk may be unsaved. */
   synchronized void evictAll() {
     checkState(!hasUnsavedChunks());
-    listsByInstance.clear();
+    addressesByInstance.values().forEach(lists::releaseBlob);
+    addressesByInstance.clear();
   }
 
   private synchronized void evictList(long instance) {
     checkState(!hasUnsavedChunks());
-    listsByInstance.remove(instance);
+    lists.releaseBlob(addressesByInstance.remove(instance));
   }
 }

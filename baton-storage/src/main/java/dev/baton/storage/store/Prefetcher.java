@@ -2,9 +2,7 @@ package dev.baton.storage.store;
 
 import dev.baton.core.port.StateReader;
 import dev.baton.core.state.IndexPrefetch;
-import dev.baton.protocol.LogEntry;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 
 /** Runs {@link IndexPrefetch} in the background. A read that is dropped or fails has no effect. */
 final class Prefetcher {
@@ -27,8 +25,6 @@ final class Prefetcher {
   void setIndexBytes(long sizeBytes) {
     isEnabled = sizeBytes >= MIN_INDEX_BYTES;
   }
-
-  
 
   void prefetchExpiries(byte[] expiredKey) {
     submitReads(() -> readExpiries(expiredKey));

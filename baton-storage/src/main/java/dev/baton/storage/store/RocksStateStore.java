@@ -12,7 +12,6 @@ import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.state.StateKeys;
-import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.Messages;
 import dev.baton.storage.format.SnapshotDescriptor;
 import java.io.IOException;
@@ -33,7 +32,6 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
@@ -257,9 +255,6 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   public void prefetchExpiries(byte[] expiredKey) {
     prefetcher.prefetchExpiries(expiredKey);
   }
-
-  
-  
 
   /**
    * Atomically deletes everything but the histories, and applies {@code mutations}. The store is

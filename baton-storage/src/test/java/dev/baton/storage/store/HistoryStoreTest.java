@@ -1,6 +1,5 @@
 package dev.baton.storage.store;
 
-import dev.baton.core.state.HistoryCatalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,10 +10,10 @@ import com.google.common.primitives.Longs;
 import dev.baton.core.port.EventRun;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
+import dev.baton.core.state.HistoryCatalog;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StoredValues;
 import dev.baton.protocol.HistoryEvent;
-import dev.baton.protocol.LogEntry;
 import dev.baton.storage.BlobStoreWriter;
 import dev.baton.storage.format.SnapshotDescriptor;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package dev.baton.core.state;
+package dev.baton.core.memory;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.Objects.requireNonNull;
@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Records of one size, addressed by number. They are ranges of pages, which hold no reference, so
  * the garbage collector neither traces a record nor tracks its changes. A record never moves.
  */
-final class RecordPool {
+public final class RecordPool {
   /** No record has this number. */
-  static final int NONE = 0;
+  public static final int NONE = 0;
 
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
@@ -28,29 +28,29 @@ final class RecordPool {
   private int lastNumber;
 
   /** A page holds at least one record, and otherwise does not exceed {@code maxPageBytes}. */
-  RecordPool(int recordBytes, int maxPageBytes) {
+  public RecordPool(int recordBytes, int maxPageBytes) {
     this.recordBytes = recordBytes;
     pageShift = 31 - Integer.numberOfLeadingZeros(Math.max(1, maxPageBytes / recordBytes));
   }
 
-  static int getInt(byte[] page, int offset) {
+  public static int getInt(byte[] page, int offset) {
     return (int) INT.get(page, offset);
   }
 
-  static void putInt(byte[] page, int offset, int value) {
+  public static void putInt(byte[] page, int offset, int value) {
     INT.set(page, offset, value);
   }
 
-  static long getLong(byte[] page, int offset) {
+  public static long getLong(byte[] page, int offset) {
     return (long) LONG.get(page, offset);
   }
 
-  static void putLong(byte[] page, int offset, long value) {
+  public static void putLong(byte[] page, int offset, long value) {
     LONG.set(page, offset, value);
   }
 
   /** Returns the number of a record that has the contents with which it was released, or zeros. */
-  int allocateRecord() {
+  public int allocateRecord() {
     int number = freeNumbers.isEmpty() ? ++lastNumber : freeNumbers.removeLast();
     int pageIndex = number >>> pageShift;
     if (pageIndex >= pages.length) {
@@ -62,34 +62,34 @@ final class RecordPool {
     return number;
   }
 
-  void releaseRecord(int number) {
+  public void releaseRecord(int number) {
     freeNumbers.add(number);
     if (pageShift == 0) {
       pages[number] = null;
     }
   }
 
-  byte[] getPage(int number) {
+  public byte[] getPage(int number) {
     return requireNonNull(pages[number >>> pageShift]);
   }
 
-  int getOffset(int number) {
+  public int getOffset(int number) {
     return (number & ((1 << pageShift) - 1)) * recordBytes;
   }
 
-  int getInt(int number, int fieldOffset) {
+  public int getInt(int number, int fieldOffset) {
     return getInt(getPage(number), getOffset(number) + fieldOffset);
   }
 
-  void putInt(int number, int fieldOffset, int value) {
+  public void putInt(int number, int fieldOffset, int value) {
     putInt(getPage(number), getOffset(number) + fieldOffset, value);
   }
 
-  long getLong(int number, int fieldOffset) {
+  public long getLong(int number, int fieldOffset) {
     return getLong(getPage(number), getOffset(number) + fieldOffset);
   }
 
-  void putLong(int number, int fieldOffset, long value) {
+  public void putLong(int number, int fieldOffset, long value) {
     putLong(getPage(number), getOffset(number) + fieldOffset, value);
   }
 }

@@ -1,7 +1,7 @@
-package dev.baton.core.state;
+package dev.baton.core.memory;
 
 import static com.google.common.base.Preconditions.checkState;
-import static dev.baton.core.state.RecordPool.NONE;
+import static dev.baton.core.memory.RecordPool.NONE;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.protocol.wire.Slice;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Byte strings of any length, addressed by number, in one {@link RecordPool} for each size class.
  * The address {@link RecordPool#NONE} is the empty string.
  */
-final class BlobPool {
+public final class BlobPool {
   private static final int LENGTH_BYTES = Integer.BYTES;
   private static final int NUMBER_BITS = 26;
   private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
@@ -26,16 +26,16 @@ final class BlobPool {
   private final @Nullable RecordPool[] pools = new RecordPool[CLASS_COUNT];
   private final int maxPageBytes;
 
-  BlobPool(int maxPageBytes) {
+  public BlobPool(int maxPageBytes) {
     this.maxPageBytes = maxPageBytes;
   }
 
-  int getLength(int address) {
+  public int getLength(int address) {
     return address == NONE ? 0 : getPool(address).getInt(address & NUMBER_MASK, 0);
   }
 
   /** Returns the bytes from {@code offset} on. They are valid until the next change of the blob. */
-  Slice getSlice(int address, int offset) {
+  public Slice getSlice(int address, int offset) {
     if (address == NONE) {
       return Slice.EMPTY;
     }
@@ -45,30 +45,30 @@ final class BlobPool {
     return new Slice(page, start + LENGTH_BYTES + offset, RecordPool.getInt(page, start) - offset);
   }
 
-  int getInt(int address, int offset) {
+  public int getInt(int address, int offset) {
     return getPool(address).getInt(address & NUMBER_MASK, LENGTH_BYTES + offset);
   }
 
-  void putInt(int address, int offset, int value) {
+  public void putInt(int address, int offset, int value) {
     getPool(address).putInt(address & NUMBER_MASK, LENGTH_BYTES + offset, value);
   }
 
   /** Replaces the bytes from {@code offset} on, and returns the blob's new address. */
-  int putSuffix(int address, int offset, Slice suffix) {
+  public int putSuffix(int address, int offset, Slice suffix) {
     int newAddress = resizeBlob(address, offset + suffix.getLength());
     suffix.copyTo(getSlice(newAddress, offset), suffix.getLength());
     return newAddress;
   }
 
   /** Removes {@code length} bytes at {@code offset}, and returns the blob's new address. */
-  int removeRange(int address, int offset, int length) {
+  public int removeRange(int address, int offset, int length) {
     Slice suffix = getSlice(address, offset + length);
     suffix.copyTo(getSlice(address, offset), suffix.getLength());
     return resizeBlob(address, offset + suffix.getLength());
   }
 
   /** Returns the blob's new address. Bytes that are added have arbitrary values. */
-  int resizeBlob(int address, int length) {
+  public int resizeBlob(int address, int length) {
     if (length == 0) {
       releaseBlob(address);
       return NONE;
@@ -87,7 +87,7 @@ final class BlobPool {
     return newAddress;
   }
 
-  void releaseBlob(int address) {
+  public void releaseBlob(int address) {
     if (address != NONE) {
       getPool(address).releaseRecord(address & NUMBER_MASK);
     }

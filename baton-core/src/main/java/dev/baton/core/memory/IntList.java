@@ -1,40 +1,40 @@
-package dev.baton.core.state;
+package dev.baton.core.memory;
 
 import java.util.Arrays;
 
 /** A list of unboxed numbers. */
-final class IntList {
+public final class IntList {
   private int[] values = {};
   private int size;
 
-  int size() {
+  public int size() {
     return size;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return size == 0;
   }
 
-  int get(int index) {
+  public int get(int index) {
     return values[index];
   }
 
-  void set(int index, int value) {
+  public void set(int index, int value) {
     values[index] = value;
   }
 
-  void add(int value) {
+  public void add(int value) {
     if (size == values.length) {
       values = Arrays.copyOf(values, size + size / 2 + 4);
     }
     values[size++] = value;
   }
 
-  int removeLast() {
+  public int removeLast() {
     return values[--size];
   }
 
-  void clear() {
+  public void clear() {
     size = 0;
   }
 }

@@ -1,4 +1,4 @@
-package dev.baton.core.state;
+package dev.baton.core.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
