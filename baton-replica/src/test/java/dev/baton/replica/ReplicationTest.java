@@ -64,10 +64,10 @@ class ReplicationTest extends ClusterTestBase {
   }
 
   @Test
-  void deliversProposedObjectToLeader() {
+  void deliversProposedEntryToLeader() {
     LogEntry entry = TestNode.createEntry(1000);
 
-    assertThat(cluster.awaitLeader().proposeEntry(entry)).succeedsWithin(TIMEOUT).isSameAs(entry);
+    assertThat(cluster.awaitLeader().proposeEntry(entry)).succeedsWithin(TIMEOUT).isEqualTo(entry);
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.baton.raft.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -22,6 +23,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EntryCompressionTest {
   private static final LogEntry LARGE_ENTRY =
       createEntry(ByteString.copyFromUtf8("{\"seat\":12}".repeat(1_000)));
+
+  @Test
+  void givesTheLeaderItsUncompressedBytesOnce() {
+    EntryPayload payload = EntryPayload.serializeEntry(LARGE_ENTRY);
+    List<byte[]> arrays = new ArrayList<>();
+
+    for (int count = 0; count < 2; count++) {
+      payload.consumeEntry(
+          bytes -> {
+            assertThat(bytes.parseMessage(LogEntry.parser())).isEqualTo(LARGE_ENTRY);
+            arrays.add(bytes.getArray());
+          });
+    }
+
+    // The size of a decompression buffer is a power of two.
+    assertThat(arrays.getFirst()).hasSize(LARGE_ENTRY.getSerializedSize());
+    assertThat(arrays.getLast()).isNotSameAs(arrays.getFirst());
+  }
 
   @ParameterizedTest
   @CsvSource({"100,2,false", "5000,2,true", "1500000,2,true", "5000,256,false", "3000000,2,false"})
