@@ -31,7 +31,7 @@ public final class ConnectionGuard {
 
   private static final class ConnectionState {
     final Channel channel;
-    final BodyBacklogDetector backlogDetector = new BodyBacklogDetector();
+    final BodyBacklogMeter bodyBacklog = new BodyBacklogMeter();
     volatile long lastProgressNanos = System.nanoTime();
     volatile @Nullable BooleanSupplier sessionCondition;
     int unwrittenReplyCount;
@@ -104,13 +104,13 @@ public final class ConnectionGuard {
   void trackBody(HttpConnection connection, Future<?> body) {
     ConnectionState state = findState(connection);
     if (state != null) {
-      state.backlogDetector.trackBody(body);
+      state.bodyBacklog.trackBody(body);
     }
   }
 
-  boolean hasBodyBacklog(HttpConnection connection) {
+  long getBodyBacklogMillis(HttpConnection connection) {
     ConnectionState state = findState(connection);
-    return state != null && state.backlogDetector.hasBacklog();
+    return state == null ? 0 : state.bodyBacklog.getDurationMillis();
   }
 
   void recordWriteStarted(HttpConnection connection) {
