@@ -71,17 +71,27 @@ public final class TakeoverBenchmark {
     System.out.println(
         "| Failure timeout | Campaign | Elected | Ownership committed | Elections for each shard | False takeovers: 1% loss | 5% loss | pauses |");
     for (long timeoutMillis : new long[] {150, 200, 300, 400, 500}) {
-      RaftOptions options =
-          RaftOptions.DEFAULT.withFailureDetection(50, timeoutMillis / 2, timeoutMillis);
       printRow(
           timeoutMillis + " ms",
-          "%s | %d | %d | %d"
-              .formatted(
-                  measureDesign(new long[] {timeoutMillis / 2, timeoutMillis, 1, 0}),
-                  countFalseTakeovers(options, 0.01, 0),
-                  countFalseTakeovers(options, 0.05, 0),
-                  countFalseTakeovers(options, 0, 300)));
+          measureDesign(new long[] {timeoutMillis / 2, timeoutMillis, 1, 0})
+              + " | "
+              + measureFalseTakeovers(new long[] {timeoutMillis}));
     }
+    printRow(
+        "400 ms, or 300 ms for a regular peer",
+        " | | | | "
+            + designs.get(2).runPatched(TakeoverBenchmark.class, "measureFalseTakeovers", 400));
+  }
+
+  /** {@code arguments} holds the failure timeout. */
+  static String measureFalseTakeovers(long[] arguments) {
+    RaftOptions options =
+        RaftOptions.DEFAULT.withFailureDetection(50, arguments[0] / 2, arguments[0]);
+    return "%d | %d | %d"
+        .formatted(
+            countFalseTakeovers(options, 0.01, 0),
+            countFalseTakeovers(options, 0.05, 0),
+            countFalseTakeovers(options, 0, 300));
   }
 
   /**
