@@ -23,6 +23,12 @@ final class EstimateCorrection {
   /** A measurement is also due after this many collections, for cycles that have no gap. */
   static final int MAX_CYCLE_COLLECTION_COUNT = 24;
 
+  /**
+   * Cycles without a gap show that the collector lacks room. The live heap then counts this many
+   * times, which saves more marking than it costs replays. See journal/worker-runtime.md.
+   */
+  static final double CONTINUOUS_CYCLE_WEIGHT = 1.5;
+
   /** A report above this fraction counts at once, even if it includes garbage. */
   private static final double FULL_HEAP_FRACTION = 0.9;
 
@@ -36,6 +42,7 @@ final class EstimateCorrection {
 
   private final long maxHeapBytes;
   private volatile double factor = 1;
+  private volatile double weight = 1;
   private long lastOldBytes;
   private long lastReportCollection;
   private long firstReportCollection;
@@ -60,19 +67,21 @@ final class EstimateCorrection {
         lowestReport = new Report(lastOldBytes, estimatedBytes);
       }
     }
-    if (lowestReport != null
-        && (collection - lastReportCollection >= QUIET_COLLECTION_COUNT
-            || collection - firstReportCollection >= MAX_CYCLE_COLLECTION_COUNT
-            || lowestReport.oldBytes() > FULL_HEAP_FRACTION * maxHeapBytes)) {
-      applyMeasurement(lowestReport);
-      lowestReport = null;
+    if (lowestReport != null) {
+      boolean hasEnded = collection - lastReportCollection >= QUIET_COLLECTION_COUNT;
+      boolean isContinuous = collection - firstReportCollection >= MAX_CYCLE_COLLECTION_COUNT;
+      if (hasEnded || isContinuous || lowestReport.oldBytes() > FULL_HEAP_FRACTION * maxHeapBytes) {
+        weight = isContinuous ? CONTINUOUS_CYCLE_WEIGHT : 1;
+        applyMeasurement(lowestReport);
+        lowestReport = null;
+      }
     }
     // The used heap is an upper bound of what the tasks retain.
     factor = Math.min(factor, computeFactor(sample.usedBytes(), estimatedBytes));
   }
 
   long correctEstimate(long estimatedBytes) {
-    return (long) (factor * estimatedBytes);
+    return (long) (weight * factor * estimatedBytes);
   }
 
   /** While the heap has room, what exceeds the estimate may belong to the application. */

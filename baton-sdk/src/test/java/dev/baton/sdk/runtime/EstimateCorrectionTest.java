@@ -36,12 +36,15 @@ class EstimateCorrectionTest {
   }
 
   @Test
-  void measuresCyclesThatHaveNoGap() {
+  void leavesTheCollectorMoreRoomWhileItsCyclesHaveNoGap() {
     for (int index = 0; index <= MAX_CYCLE_COLLECTION_COUNT; index++) {
       runCollections(1, 100, 700 + index % 2 * 100);
     }
 
-    assertThat(correction.correctEstimate(100)).isEqualTo(700);
+    assertThat(correction.correctEstimate(100)).isEqualTo(1_050);
+
+    runCollections(QUIET_COLLECTION_COUNT + 1, 100, 600);
+    assertThat(correction.correctEstimate(100)).isEqualTo(600);
   }
 
   @Test
