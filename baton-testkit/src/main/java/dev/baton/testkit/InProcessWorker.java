@@ -34,9 +34,19 @@ final class InProcessWorker implements WorkerSession, AutoCloseable {
   private final Hello hello;
 
   InProcessWorker(String name, TaskRegistry registry, InstantSource clock) {
-    runtime = new TaskRuntime(registry, clock, SETTINGS);
+    this(name, new TaskRuntime(registry, clock, SETTINGS));
+  }
+
+  private InProcessWorker(String name, TaskRuntime runtime) {
+    this.runtime = runtime;
     session = runtime.openSession(sentMessages::add);
     hello = runtime.createHello(name, REGION);
+  }
+
+  /** Ends this session, and returns the next one of the same worker. */
+  InProcessWorker reconnect() {
+    session.close();
+    return new InProcessWorker(hello.getWorkerName(), runtime);
   }
 
   @Override

@@ -86,6 +86,12 @@ final class SimulatedShard implements AutoCloseable {
     this.messageFilter = messageFilter;
   }
 
+  void reconnectWorker() {
+    worker = worker.reconnect();
+    shard.setWorkers(List.of(worker));
+    runUntilQuiescent();
+  }
+
   void evictTasks() {
     worker.evictTasks();
   }

@@ -106,6 +106,11 @@ public final class TaskTestEnvironment implements AutoCloseable {
     shard.deployWorker(shard.getRegistry());
   }
 
+  /** Gives the worker a new session and its tasks a new epoch, as after a pause. */
+  void reconnectWorker() {
+    shard.reconnectWorker();
+  }
+
   /** Rewrites what the worker sends, to imitate another release. */
   void setMessageFilter(UnaryOperator<WorkerMessage> filter) {
     shard.setMessageFilter(filter);

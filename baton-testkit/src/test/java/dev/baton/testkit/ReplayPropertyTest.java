@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.protocol.TaskState;
+import dev.baton.sdk.EffectRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -50,6 +52,7 @@ class ReplayPropertyTest {
           switch (random.nextInt(5)) {
             case 0 -> environment.evictTasks();
             case 1 -> environment.forceTakeover();
+            case 2 -> environment.reconnectWorker();
             default -> {}
           }
         };
@@ -63,6 +66,38 @@ class ReplayPropertyTest {
     assertThat(observeProgram(seed, runCount, TaskTestEnvironment::forceTakeoverAtEveryStep))
         .isEqualTo(expected);
     assertThat(observeProgram(seed, runCount, randomFault)).isEqualTo(expected);
+    assertThat(observeProgram(seed, runCount, TaskTestEnvironment::reconnectWorker))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void reconnectedWorkerReplaysNoUnchangedTask() {
+    var runCount = new AtomicInteger();
+    try (var environment = new TaskTestEnvironment()) {
+      addProvider(environment, new Random(0));
+      environment.deployTaskType(
+          "test",
+          1,
+          Integer.class,
+          (context, input) -> {
+            runCount.incrementAndGet();
+            context.sleep("delay", CALL_LATENCY);
+            context.awaitSignal("approval", Void.class, null);
+            return context
+                .startEffect("echo", EffectRequest.post("shop", "/echo", input, Integer.class))
+                .get();
+          });
+      TestTask task = environment.startTask("task-1", "test", 7);
+
+      environment.reconnectWorker();
+      environment.advanceTime(CALL_LATENCY.plus(FAULT_INTERVAL));
+      environment.reconnectWorker();
+      task.sendSignal("approval", 0);
+      environment.reconnectWorker();
+
+      assertThat(task.awaitResult(Integer.class)).isEqualTo(7);
+      assertThat(runCount).hasValue(1);
+    }
   }
 
   private static Observation observeProgram(
