@@ -224,6 +224,7 @@ public final class BatonServer implements Closeable {
             LoadMonitor.TICK_INTERVAL,
             () -> {
               loadMonitor.tick();
+              admission.setPeerLoads(directory.listLeadingPeerLoads());
               admission.updateLoad(loadMonitor.getLoad());
             });
     logger.info(

@@ -3,6 +3,7 @@ package dev.baton.core.admission;
 import dev.baton.protocol.ServerLoad;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class AdmissionController {
   private volatile @Nullable Pressure exhaustedStorage;
   private volatile Allowance allowance = Allowance.UNLIMITED;
   private volatile long httpDelayMillis;
+  private volatile List<ServerLoad> peerLoads = List.of();
 
   public Allowance getAllowance() {
     return allowance;
@@ -44,6 +46,7 @@ public final class AdmissionController {
     Pressure storage = exhaustedStorage;
     Allowance updated =
         Allowance.UNLIMITED
+            .withBacklogGrowthLimit(BacklogGrowth.computeLimit(load, peerLoads))
             .withCpuRatio(
                 (double) load.getCpuUsedMillicores()
                     / Math.max(1, load.getCpuAvailableMillicores()))
@@ -55,6 +58,11 @@ public final class AdmissionController {
     allowance =
         storage == null ? updated : updated.withPressure(storage.resource(), storage.value());
     httpDelayMillis = httpMillis;
+  }
+
+  /** Sets the loads of the other servers that lead shards. They count from the next update. */
+  public void setPeerLoads(List<ServerLoad> loads) {
+    peerLoads = loads;
   }
 
   /** Sets the heap or disk that is exhausted, or null. It counts from the next update. */

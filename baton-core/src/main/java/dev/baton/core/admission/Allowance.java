@@ -11,7 +11,7 @@ public final class Allowance {
   /** That of a server without load. */
   public static final Allowance UNLIMITED =
       new Allowance(
-          Arrays.stream(CLASSES).map(unused -> Pressure.NONE).toArray(Pressure[]::new), 0);
+          Arrays.stream(CLASSES).map(unused -> Pressure.NONE).toArray(Pressure[]::new), 0, BacklogGrowth.MAX_FACTOR);
 
   /** A saturated CPU proves no overload: compilers use it, and batches grow with the load. */
   private static final double MIN_GROWTH_GAIN = 1;
@@ -27,7 +27,10 @@ public final class Allowance {
 
   private final double cpuRatio;
 
-  private Allowance(Pressure[] pressures, double cpuRatio) {
+  private final double backlogGrowthLimit;
+
+  private Allowance(Pressure[] pressures, double cpuRatio, double backlogGrowthLimit) {
+    this.backlogGrowthLimit = backlogGrowthLimit;
     this.pressures = pressures;
     this.cpuRatio = cpuRatio;
   }
@@ -45,7 +48,7 @@ public final class Allowance {
         raised[workClass.ordinal()] = new Pressure(resource, value);
       }
     }
-    return raised == null ? this : new Allowance(raised, cpuRatio);
+    return raised == null ? this : new Allowance(raised, cpuRatio, backlogGrowthLimit);
   }
 
   /**
@@ -53,7 +56,16 @@ public final class Allowance {
    * of a surge. It must be set before the pressures.
    */
   public Allowance withCpuRatio(double newCpuRatio) {
-    return new Allowance(pressures, newCpuRatio);
+    return new Allowance(pressures, newCpuRatio, backlogGrowthLimit);
+  }
+
+  /** {@code limit} is from {@link BacklogGrowth}, and concerns only a {@link BacklogPacer}. */
+  public Allowance withBacklogGrowthLimit(double limit) {
+    return new Allowance(pressures, cpuRatio, limit);
+  }
+
+  double getBacklogGrowthLimit() {
+    return backlogGrowthLimit;
   }
 
   double getCpuRatio() {

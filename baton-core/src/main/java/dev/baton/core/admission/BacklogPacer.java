@@ -12,9 +12,6 @@ import java.time.Duration;
  * journal/backlog-pacing.md.
  */
 public final class BacklogPacer {
-  /** Most of a release's work follows a second or more later, so faster growth would overshoot. */
-  private static final double MAX_GROWTH_FACTOR = 2;
-
   /** The part of the usual rate that a pressure just above the target leaves. */
   private static final double RESERVED_USUAL_FRACTION = 0.5;
 
@@ -87,13 +84,13 @@ public final class BacklogPacer {
   }
 
   private double computeRatePerSecond(Allowance allowance) {
-    double growthFactor = allowance.getGrowthFactor(BACKLOG);
+    double growthFactor = Math.min(allowance.getGrowthFactor(BACKLOG), allowance.getBacklogGrowthLimit());
     double usualFraction =
         Math.clamp(growthFactor, RESERVED_USUAL_FRACTION * allowance.getShare(BACKLOG), 1);
     double baseRate =
-        Math.max(usualFraction * getUsualRatePerSecond(), growthFactor * INITIAL_RATE_PER_SECOND);
+        Math.max(usualFraction * getUsualRatePerSecond(), allowance.getGrowthFactor(BACKLOG) * INITIAL_RATE_PER_SECOND);
     double surgeRate =
-        Math.min(growthFactor, MAX_GROWTH_FACTOR) * recentRate.getRatePerSecond(updatedAtNanos);
+        growthFactor * recentRate.getRatePerSecond(updatedAtNanos);
     return Math.max(MIN_RATE_PER_SECOND, Math.max(baseRate, surgeRate));
   }
 }

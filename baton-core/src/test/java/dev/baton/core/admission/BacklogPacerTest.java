@@ -3,6 +3,10 @@ package dev.baton.core.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.EvictingQueue;
+import dev.baton.protocol.ServerLoad;
+import dev.baton.protocol.StageDelay;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
@@ -26,7 +30,12 @@ final class BacklogPacerTest {
   /** The CPU that is in use when the bottleneck, such as one thread, is saturated. */
   private double saturatedCpuRatio = 1;
 
-  private final Queue<Double> delaysSeconds = EvictingQueue.create(25);
+  private final Queue<Double> delaysSeconds = EvictingQueue.create(100);
+  private final AdmissionController controller = new AdmissionController();
+
+  /** Whether the modelled server only applies the calls that an idle leader releases. */
+  private boolean isFollower;
+
   private long nowNanos;
   private double openCallCount;
   private double queuedWork;
@@ -55,6 +64,17 @@ final class BacklogPacerTest {
     runBacklog(120, second -> false);
 
     runBacklog(15, second -> true);
+    double utilization = runBacklog(60, second -> true);
+
+    assertThat(utilization).isGreaterThan(0.9);
+    assertThat(maxDelaySeconds).isLessThan(1);
+  }
+
+  @Test
+  void followsAFollowerThatIsSlowerThanTheLeader() {
+    isFollower = true;
+    runUsualLoad(0.5 * CAPACITY_PER_SECOND);
+
     double utilization = runBacklog(60, second -> true);
 
     assertThat(utilization).isGreaterThan(0.9);
@@ -109,15 +129,21 @@ final class BacklogPacerTest {
 
   private void updateLimit(boolean hasBacklog) {
     nowNanos += (long) (TICK_SECONDS * 1e9);
-    // The standing delay is the minimum of 250 ms, so it shows the queue that much later.
-    pacer.updateLimit(
-        Allowance.UNLIMITED
-            .withCpuRatio(cpuRatio)
-            .withPressure(
-                Resource.COMMITS,
-                (long) (1_000 * delaysSeconds.stream().reduce(Math::min).orElse(0.0))),
-        hasBacklog,
-        nowNanos);
+    DoubleSummaryStatistics lastSecond =
+        delaysSeconds.stream().mapToDouble(delay -> 1_000 * delay).summaryStatistics();
+    double standingSeconds = delaysSeconds.stream().skip(75).reduce(Math::min).orElse(0.0);
+    ServerLoad load =
+        ServerLoad.newBuilder()
+            .setCpuUsedMillicores((int) (1_000 * cpuRatio))
+            .setCpuAvailableMillicores(1_000)
+            .setShardThreads(
+                StageDelay.newBuilder()
+                    .setStandingMillis((int) (1_000 * standingSeconds))
+                    .setMeanMillis((int) lastSecond.getAverage()))
+            .build();
+    controller.setPeerLoads(isFollower ? List.of(load) : List.of());
+    controller.updateLoad(isFollower ? ServerLoad.getDefaultInstance() : load);
+    pacer.updateLimit(controller.getAllowance(), hasBacklog, nowNanos);
   }
 
   private void serveWork(int releasedCount) {

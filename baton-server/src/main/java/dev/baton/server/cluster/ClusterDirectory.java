@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.NodeStatus;
+import dev.baton.protocol.ServerLoad;
 import dev.baton.server.config.NodeConfig;
 import dev.baton.server.membership.Placement;
 import dev.baton.server.routing.ShardLocator;
@@ -50,6 +51,16 @@ public final class ClusterDirectory implements ShardLocator {
 
   public int getShardCount() {
     return placement.get().getShardCount();
+  }
+
+  /** Returns the loads of the other reachable servers that lead a shard. */
+  public List<ServerLoad> listLeadingPeerLoads() {
+    return placement.get().listMembers().stream()
+        .filter(member -> !member.getName().equals(localNode.name()))
+        .map(member -> exchange.getStatus(member.getName()))
+        .filter(status -> status.getLeaderTermsCount() > 0)
+        .map(NodeStatus::getLoad)
+        .toList();
   }
 
   Placement getPlacement() {
