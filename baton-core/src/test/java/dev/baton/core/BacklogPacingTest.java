@@ -123,6 +123,21 @@ class BacklogPacingTest extends ShardFixture {
   }
 
   @Test
+  void drainsLateTimersAtHalfTheUsualRateWhileTheServerStaysAtItsTarget() {
+    allowance = Allowance.UNLIMITED.withCpuRatio(1).withPressure(Resource.COMMITS, 100);
+    for (int index = 0; index < 4_000; index++) {
+      startTask("task-" + index);
+      scheduleStep("task-" + index, 0, buildSleep(Duration.ofMillis(10L * index + 10)));
+    }
+
+    advanceClock(Duration.ofSeconds(8));
+    takeOver();
+    runSeconds(14);
+
+    assertThat(countFiredTimers()).isEqualTo(2_300);
+  }
+
+  @Test
   void keepsTheOrderOfOneTasksTimers() {
     createTimerBacklog();
     startTask(TASK_ID);

@@ -32,6 +32,7 @@ public final class BacklogPacer {
   private long updatedAtNanos;
   private boolean isPacing;
   private boolean isUnlimited;
+  private double externalUsualRatePerSecond;
   private double tokenCount;
   private double burstCount;
 
@@ -79,8 +80,13 @@ public final class BacklogPacer {
     }
   }
 
+  /** For a stream whose usual work does not pass this pacer. */
+  public void setUsualRatePerSecond(double ratePerSecond) {
+    externalUsualRatePerSecond = ratePerSecond;
+  }
+
   public double getUsualRatePerSecond() {
-    return usualRate.getRatePerSecond(unpacedNanos);
+    return Math.max(externalUsualRatePerSecond, usualRate.getRatePerSecond(unpacedNanos));
   }
 
   private double computeRatePerSecond(Allowance allowance) {

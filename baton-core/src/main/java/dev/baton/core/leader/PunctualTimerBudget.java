@@ -46,6 +46,11 @@ final class PunctualTimerBudget {
             : Math.min(ratePerSecond, tokenCount + ratePerSecond * elapsedSeconds);
   }
 
+  /** Returns the part of the budget that the usual timers leave. */
+  double getSpareRatePerSecond() {
+    return (USUAL_RATE_MULTIPLE - 1) * usualRatePerSecond;
+  }
+
   boolean tryAcquireToken() {
     if (tokenCount < 1) {
       return false;
