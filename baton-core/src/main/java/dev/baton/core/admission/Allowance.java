@@ -11,7 +11,9 @@ public final class Allowance {
   /** That of a server without load. */
   public static final Allowance UNLIMITED =
       new Allowance(
-          Arrays.stream(CLASSES).map(unused -> Pressure.NONE).toArray(Pressure[]::new), 0, BacklogGrowth.MAX_FACTOR);
+          Arrays.stream(CLASSES).map(unused -> Pressure.NONE).toArray(Pressure[]::new),
+          0,
+          BacklogGrowth.MAX_FACTOR);
 
   /** A saturated CPU proves no overload: compilers use it, and batches grow with the load. */
   private static final double MIN_GROWTH_GAIN = 1;

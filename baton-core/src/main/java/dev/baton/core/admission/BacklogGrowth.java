@@ -7,8 +7,8 @@ import java.util.List;
  * Limits the growth of a backlog's rate by the load of the other leaders too. Every replica applies
  * the released calls, and a follower's slow apply delays its own shards but no commit.
  *
- * <p>Growth stops at a mean delay, which rises before a standing queue forms. Unlike a client's request, a
- * backlog loses nothing if a burst slows it briefly.
+ * <p>Growth stops at a mean delay, which rises before a standing queue forms. Unlike a client's
+ * request, a backlog loses nothing if a burst slows it briefly.
  */
 final class BacklogGrowth {
   private static final double TARGET_DELAY_MILLIS = 50;
@@ -50,6 +50,7 @@ final class BacklogGrowth {
     double cpuRatio =
         (double) load.getCpuUsedMillicores() / Math.max(1, load.getCpuAvailableMillicores());
     double spareCpuMultiple = 1 / Math.max(cpuRatio, MIN_CPU_RATIO) - 1;
-    return 1 + headroom * Math.clamp(GAIN_PER_SPARE_CPU * spareCpuMultiple, MIN_GAIN, MAX_FACTOR - 1);
+    return 1
+        + headroom * Math.clamp(GAIN_PER_SPARE_CPU * spareCpuMultiple, MIN_GAIN, MAX_FACTOR - 1);
   }
 }

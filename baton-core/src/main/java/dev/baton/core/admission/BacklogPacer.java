@@ -90,13 +90,15 @@ public final class BacklogPacer {
   }
 
   private double computeRatePerSecond(Allowance allowance) {
-    double growthFactor = Math.min(allowance.getGrowthFactor(BACKLOG), allowance.getBacklogGrowthLimit());
+    double growthFactor =
+        Math.min(allowance.getGrowthFactor(BACKLOG), allowance.getBacklogGrowthLimit());
     double usualFraction =
         Math.clamp(growthFactor, RESERVED_USUAL_FRACTION * allowance.getShare(BACKLOG), 1);
     double baseRate =
-        Math.max(usualFraction * getUsualRatePerSecond(), allowance.getGrowthFactor(BACKLOG) * INITIAL_RATE_PER_SECOND);
-    double surgeRate =
-        growthFactor * recentRate.getRatePerSecond(updatedAtNanos);
+        Math.max(
+            usualFraction * getUsualRatePerSecond(),
+            allowance.getGrowthFactor(BACKLOG) * INITIAL_RATE_PER_SECOND);
+    double surgeRate = growthFactor * recentRate.getRatePerSecond(updatedAtNanos);
     return Math.max(MIN_RATE_PER_SECOND, Math.max(baseRate, surgeRate));
   }
 }
