@@ -17,6 +17,7 @@ final class CarrierPool {
   private static final Logger logger = LoggerFactory.getLogger(CarrierPool.class);
   private static final String CARRIER_CLASS_NAME = "jdk.internal.misc.CarrierThread";
   private static final int MAX_EXTRA_CARRIER_COUNT = 128;
+  private static final int MAX_SIGNAL_ATTEMPT_COUNT = 4;
 
   // Static, because all workers in a JVM share the scheduler.
   private static final AtomicInteger drainingThreadCount = new AtomicInteger();
@@ -74,8 +75,28 @@ final class CarrierPool {
   private static void changeParallelism(ForkJoinPool pool, int change) {
     // The application may have lowered the parallelism since the last change.
     pool.setParallelism(Math.max(1, pool.getParallelism() + change));
-    // The scheduler starts a carrier thread only when work is submitted.
-    Thread.startVirtualThread(() -> {});
+    if (change > 0) {
+      signalCarrier(pool, pool.getActiveThreadCount(), MAX_SIGNAL_ATTEMPT_COUNT);
+    }
+  }
+
+  /**
+   * The scheduler wakes a carrier thread only for a submission to an empty queue. Each submitting
+   * thread has one of several queues, so new threads submit until a carrier has woken.
+   */
+  private static void signalCarrier(ForkJoinPool pool, int activeCount, int attemptCount) {
+    Thread.ofPlatform()
+        .name("baton-carrier-signal")
+        .daemon()
+        .start(
+            () -> {
+              Thread.startVirtualThread(() -> {});
+              if (attemptCount > 1
+                  && pool.getActiveThreadCount() <= activeCount
+                  && pool.hasQueuedSubmissions()) {
+                signalCarrier(pool, activeCount, attemptCount - 1);
+              }
+            });
   }
 
   /**

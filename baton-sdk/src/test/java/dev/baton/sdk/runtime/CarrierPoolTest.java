@@ -42,18 +42,52 @@ class CarrierPoolTest {
     }
   }
 
+  /** Exits normally if the backlog behind the only carrier thread runs once others are allowed. */
+  static final class RestoringProgram {
+    public static void main(String[] arguments) throws InterruptedException {
+      var carriers = new CarrierPool();
+      var isSpinning = new CountDownLatch(1);
+      Thread.startVirtualThread(
+          () -> {
+            isSpinning.countDown();
+            while (!Thread.currentThread().isInterrupted()) {
+              Thread.onSpinWait();
+            }
+          });
+      isSpinning.await();
+      carriers.withholdCarriers(7);
+      var remainingThreads = new CountDownLatch(10);
+      for (int index = 0; index < 10; index++) {
+        Thread.startVirtualThread(remainingThreads::countDown);
+      }
+
+      carriers.withholdCarriers(0);
+
+      remainingThreads.await();
+    }
+  }
+
+  @Test
+  void runsTheBacklogOfAnOccupiedCarrierOnRestoredOnes() throws Exception {
+    assertProgramExits(RestoringProgram.class, /* parallelism= */ 8);
+  }
+
   /** Without {@code jdk.management}, the JVM lacks the scheduler's MBean, as Java 21 to 23 do. */
   @Test
   void replacesAnOccupiedCarrierWithoutTheSchedulerMBean() throws Exception {
+    assertProgramExits(SpinningProgram.class, /* parallelism= */ 1);
+  }
+
+  private static void assertProgramExits(Class<?> program, int parallelism) throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:TieredStopAtLevel=1",
                 "--limit-modules=java.management,java.naming,java.xml",
-                "-Djdk.virtualThreadScheduler.parallelism=1",
+                "-Djdk.virtualThreadScheduler.parallelism=" + parallelism,
                 "-cp",
                 System.getProperty("java.class.path"),
-                SpinningProgram.class.getName())
+                program.getName())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .start();
