@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Range;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.raft.Envelope;
 import dev.baton.raft.LineagePosition;
 import dev.baton.raft.LogPosition;
@@ -20,6 +22,7 @@ import dev.baton.transport.Lane;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -228,6 +231,39 @@ class BacklogTest extends ClusterTestBase {
             probeExecutor(node, entryCounts, lastProbe);
           } else {
             lastProbe.complete(null);
+          }
+        });
+  }
+
+  @Test
+  void savesNoSnapshotInTheMiddleOfItsBacklog() throws IOException {
+    isAnotherShardApplying = true;
+    startDeferredReplica(Outage.POWER_LOSS);
+    TestNode node = cluster.getNode(returningName);
+    isAnotherShardAdmitted = false;
+    awaitCondition().until(node.replica::hasBacklog);
+    int firstCount = node.entryCount.get();
+
+    delayEntriesOfBacklog(node);
+    isAnotherShardApplying = false;
+    cluster.assertNoLoss(returningName);
+
+    // The last read from the log takes up to 4 MiB, which are 64 entries.
+    var middleCounts = Range.open(firstCount + 300, node.entryCount.get() - 100);
+    assertThat(node.snapshotEntryCounts).noneMatch(middleCounts::contains);
+    awaitCondition()
+        .until(
+            () ->
+                node.snapshotEntryCounts.stream()
+                    .anyMatch(count -> count >= middleCounts.upperEndpoint()));
+  }
+
+  private static void delayEntriesOfBacklog(TestNode node) {
+    node.shardExecutor.execute(
+        () -> {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+          if (node.replica.hasBacklog()) {
+            delayEntriesOfBacklog(node);
           }
         });
   }

@@ -42,6 +42,7 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   final Replica replica;
   final AtomicInteger loadCount = new AtomicInteger();
   final AtomicInteger entryCount = new AtomicInteger();
+  final List<Integer> snapshotEntryCounts = new CopyOnWriteArrayList<>();
   final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
   final AtomicBoolean failNextEntry = new AtomicBoolean();
   FaultySegmentStore disk;
@@ -187,7 +188,9 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   }
 
   @Override
-  public void onSnapshotRequested() {}
+  public void onSnapshotRequested() {
+    snapshotEntryCounts.add(entryCount.get());
+  }
 
   @Override
   public void onLeadershipStopped() {

@@ -120,6 +120,10 @@ final class EntryApplier {
     return hasState() && appliedIndex < commitIndex;
   }
 
+  synchronized boolean isReadingBacklog() {
+    return isCandidate;
+  }
+
   /** Blocks until the listener has loaded {@code store}. The log must hold what that lacks. */
   void loadState(RocksStateStore store) {
     Snapshot applied = StoreDescriptors.describeStore(store);

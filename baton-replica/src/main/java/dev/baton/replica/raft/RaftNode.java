@@ -272,9 +272,15 @@ public final class RaftNode {
                   && policy.exceedsRetentionLimit(log, applier.getAppliedIndex() + 1);
           replica.releaseEntries(releaser.getAsLong());
           long index = applier.getSnapshotIndex();
+          // A backlog is over an interval old, so each of its snapshots would make the next one
+          // due.
+          boolean isDeferred =
+              applier.isReadingBacklog()
+                  && !policy.exceedsRetentionLimit(log, log.getSnapshotIndex() + 1);
           if (!isSavingSnapshot
               && index > log.getSnapshotIndex()
-              && (policy.isSnapshotDue(log, index) || log.isSnapshotBefore(expiredPosition))) {
+              && ((!isDeferred && policy.isSnapshotDue(log, index))
+                  || log.isSnapshotBefore(expiredPosition))) {
             saveSnapshot();
           }
         });
