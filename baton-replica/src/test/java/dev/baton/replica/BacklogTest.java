@@ -250,7 +250,7 @@ class BacklogTest extends ClusterTestBase {
 
     // The last read from the log takes up to 4 MiB, which are 64 entries.
     var middleCounts = Range.open(firstCount + 300, node.entryCount.get() - 100);
-    assertThat(node.snapshotEntryCounts).noneMatch(middleCounts::contains);
+    assertThat(node.snapshotEntryCounts).noneMatch(middleCounts);
     awaitCondition()
         .until(
             () ->
