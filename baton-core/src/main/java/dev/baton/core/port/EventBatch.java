@@ -36,7 +36,9 @@ public final class EventBatch {
     return bytes.getSizeBytes();
   }
 
-  public int getRunCount() {
+  public int getCapacityBytes() { return bytes.getSlice().getArray().length; }
+
+ public int getRunCount() {
     return runCount;
   }
 

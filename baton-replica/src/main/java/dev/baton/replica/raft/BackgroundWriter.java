@@ -32,6 +32,9 @@ final class BackgroundWriter implements StateReader {
    */
   private static final Queue<EventBatch> idleBatches = new ArrayBlockingQueue<>(8);
 
+  /** A quiet shard allocates its small batches, so that it takes no large one from a busy shard. */
+  private static final int MIN_SHARED_BATCH_BYTES = 1 << 20;
+
   private final StateStore store;
   private final Executor executor;
 
@@ -52,9 +55,13 @@ final class BackgroundWriter implements StateReader {
   /** See {@link StateStore#exchangeEvents}. */
   EventBatch submitEvents(EventBatch batch) {
     lastAppend.join();
-    EventBatch idleBatch = idleBatches.poll();
-    EventBatch nextBatch = idleBatch != null ? idleBatch : new EventBatch(batch.getSizeBytes());
-    lastAppend = submitOperation(() -> idleBatches.offer(store.exchangeEvents(batch)));
+    boolean isShared = batch.getCapacityBytes() >= MIN_SHARED_BATCH_BYTES;
+    EventBatch idleBatch = isShared ? idleBatches.poll() : null;
+    EventBatch nextBatch = idleBatch != null ? idleBatch : new EventBatch(isShared ? batch.getCapacityBytes() : batch.getSizeBytes());
+    lastAppend = submitOperation(() -> {
+      EventBatch emptyBatch = store.exchangeEvents(batch);
+      if (isShared) { idleBatches.offer(emptyBatch); }
+    });
     return nextBatch;
   }
 

@@ -22,9 +22,9 @@ public final class DataPathBenchmark {
       return;
     }
     boolean hasShardCount = arguments.length == 3 && arguments[0].equals("replay");
- if ((arguments.length != 2 && !hasShardCount) || !List.of("record", "replay", "retain", "age").contains(arguments[0])) {
+ if ((arguments.length != 2 && !hasShardCount) || !List.of("record", "replay", "retain", "age", "sleep").contains(arguments[0])) {
       System.err.println(
-          "Usage: benchmarks/datapath/run record|retain FILE, replay FILE [SHARD_COUNT], age ID_COUNT, or generate DIRECTORY SHARD_COUNT AGE_MINUTES");
+          "Usage: benchmarks/datapath/run record|retain FILE, replay FILE [SHARD_COUNT], age ID_COUNT, sleep TASK_COUNT, or generate DIRECTORY SHARD_COUNT AGE_MINUTES");
       System.exit(2);
     }
     // The directory is beside FILE, or in the working directory.
@@ -35,6 +35,7 @@ public final class DataPathBenchmark {
         case "record" -> recordLog(file, dataDirectory, resources);
         case "replay" -> ReplayBenchmark.printReport(file, dataDirectory, resources, hasShardCount ? Integer.parseInt(arguments[2]) : 1);
         case "retain" -> RetainedData.printReport(file, dataDirectory, resources);
+        case "sleep" -> SleepingTasks.printReport(dataDirectory, resources, Integer.parseInt(arguments[1]));
         default -> AgedIndex.printReport(dataDirectory, Long.parseLong(arguments[1]));
       }
     } finally {

@@ -90,7 +90,7 @@ final class ReplayBenchmark {
     }
   }
 
-  private static long measureHeapBytes() {
+  static long measureHeapBytes() {
     System.gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
