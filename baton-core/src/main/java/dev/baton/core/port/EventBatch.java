@@ -36,9 +36,11 @@ public final class EventBatch {
     return bytes.getSizeBytes();
   }
 
-  public int getCapacityBytes() { return bytes.getSlice().getArray().length; }
+  public int getCapacityBytes() {
+    return bytes.getSlice().getArray().length;
+  }
 
- public int getRunCount() {
+  public int getRunCount() {
     return runCount;
   }
 

@@ -57,11 +57,18 @@ final class BackgroundWriter implements StateReader {
     lastAppend.join();
     boolean isShared = batch.getCapacityBytes() >= MIN_SHARED_BATCH_BYTES;
     EventBatch idleBatch = isShared ? idleBatches.poll() : null;
-    EventBatch nextBatch = idleBatch != null ? idleBatch : new EventBatch(isShared ? batch.getCapacityBytes() : batch.getSizeBytes());
-    lastAppend = submitOperation(() -> {
-      EventBatch emptyBatch = store.exchangeEvents(batch);
-      if (isShared) { idleBatches.offer(emptyBatch); }
-    });
+    EventBatch nextBatch =
+        idleBatch != null
+            ? idleBatch
+            : new EventBatch(isShared ? batch.getCapacityBytes() : batch.getSizeBytes());
+    lastAppend =
+        submitOperation(
+            () -> {
+              EventBatch emptyBatch = store.exchangeEvents(batch);
+              if (isShared) {
+                idleBatches.offer(emptyBatch);
+              }
+            });
     return nextBatch;
   }
 

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.baton.core.port.EventRun;
@@ -47,10 +46,6 @@ final class HistoryStore implements Closeable {
   /** Further damage is recorded by a later read. */
   private static final int MAX_DAMAGED_CHUNK_COUNT = 4096;
 
-  private static final int PREFETCH_RUN_COUNT = 8;
-  private static final int MAX_PREFETCH_BYTES = 2 << 10;
-  private static final int CACHE_LINE_BYTES = 64;
-
   private final Map<Chunk, DamagedChunk> damagedChunks = new ConcurrentHashMap<>();
   private final Set<Integer> suspectFileNumbers = ConcurrentHashMap.newKeySet();
   private final Path directory;
@@ -59,9 +54,6 @@ final class HistoryStore implements Closeable {
   private final ChunkLists lists;
   private final HistoryAppender appender;
   private final GarbageCollector collector;
-
-  @SuppressWarnings("unused") // The compiler keeps the loads of a prefetch for this result.
-  private int prefetchResult;
 
   HistoryStore(Database database, Path directory, Disk disk) throws RocksDBException, IOException {
     this.database = database;
@@ -113,28 +105,11 @@ final class HistoryStore implements Closeable {
    */
   void appendRuns(List<EventRun> runs) throws IOException {
     var chunksByRun = new ArrayList<List<Chunk>>(runs.size());
-    for (List<EventRun> group : Lists.partition(runs, PREFETCH_RUN_COUNT)) {
-      prefetchEvents(group);
-      for (EventRun run : group) {
-        chunksByRun.add(appendChunks(run.instance(), run.firstSequence(), run.events()));
-      }
+    for (EventRun run : runs) {
+      chunksByRun.add(appendChunks(run.instance(), run.firstSequence(), run.events()));
     }
     appender.drainBuffer();
     lists.appendChunks(runs, chunksByRun);
-  }
-
-  /** The events have left the processor's cache, and the misses of these loads overlap. */
-  private void prefetchEvents(List<EventRun> runs) {
-    int sum = 0;
-    for (EventRun run : runs) {
-      for (ByteBuffer event : run.events()) {
-        int endOffset = Math.min(event.limit(), event.position() + MAX_PREFETCH_BYTES);
-        for (int offset = event.position(); offset < endOffset; offset += CACHE_LINE_BYTES) {
-          sum += event.get(offset);
-        }
-      }
-    }
-    prefetchResult = sum;
   }
 
   /** See {@link ChunkLists#evictAll}. */

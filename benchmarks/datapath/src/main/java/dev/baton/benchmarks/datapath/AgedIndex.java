@@ -77,9 +77,9 @@ final class AgedIndex implements AutoCloseable {
     }
     System.out.println("with_retained_tasks_bytes=" + StoreSizes.measureSizes(stateDirectory));
     try (var index = new AgedIndex(stateDirectory)) {
- index.printStartReads();
- }
-try (var index = new AgedIndex(stateDirectory)) {
+      index.printStartReads();
+    }
+    try (var index = new AgedIndex(stateDirectory)) {
       index.printExpiryReads();
       index.printCopyCost(directory.resolve("copy"));
       long startNanos = readProcessCpuNanos();

@@ -22,7 +22,8 @@ public final class DataPathBenchmark {
       return;
     }
     boolean hasShardCount = arguments.length == 3 && arguments[0].equals("replay");
- if ((arguments.length != 2 && !hasShardCount) || !List.of("record", "replay", "retain", "age", "sleep").contains(arguments[0])) {
+    if ((arguments.length != 2 && !hasShardCount)
+        || !List.of("record", "replay", "retain", "age", "sleep").contains(arguments[0])) {
       System.err.println(
           "Usage: benchmarks/datapath/run record|retain FILE, replay FILE [SHARD_COUNT], age ID_COUNT, sleep TASK_COUNT, or generate DIRECTORY SHARD_COUNT AGE_MINUTES");
       System.exit(2);
@@ -33,9 +34,12 @@ public final class DataPathBenchmark {
     try (var resources = new StoreResources()) {
       switch (arguments[0]) {
         case "record" -> recordLog(file, dataDirectory, resources);
-        case "replay" -> ReplayBenchmark.printReport(file, dataDirectory, resources, hasShardCount ? Integer.parseInt(arguments[2]) : 1);
+        case "replay" ->
+            ReplayBenchmark.printReport(
+                file, dataDirectory, resources, hasShardCount ? Integer.parseInt(arguments[2]) : 1);
         case "retain" -> RetainedData.printReport(file, dataDirectory, resources);
-        case "sleep" -> SleepingTasks.printReport(dataDirectory, resources, Integer.parseInt(arguments[1]));
+        case "sleep" ->
+            SleepingTasks.printReport(dataDirectory, resources, Integer.parseInt(arguments[1]));
         default -> AgedIndex.printReport(dataDirectory, Long.parseLong(arguments[1]));
       }
     } finally {
@@ -50,6 +54,4 @@ public final class DataPathBenchmark {
       new LogRecorder(store, recording).recordLog();
     }
   }
-
-  
 }

@@ -1,8 +1,5 @@
 package dev.baton.benchmarks.datapath;
 
-import dev.baton.storage.store.StoreResources;
-import dev.baton.protocol.wire.Slice;
-import dev.baton.core.apply.EntryView;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -10,11 +7,13 @@ import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.Shard;
+import dev.baton.core.apply.EntryView;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.HistoryCatalog;
 import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.Messages;
+import dev.baton.protocol.wire.Slice;
 import dev.baton.raft.Configuration;
 import dev.baton.raft.Entry;
 import dev.baton.raft.LogPosition;
@@ -27,10 +26,10 @@ import dev.baton.storage.log.FileSegmentStore;
 import dev.baton.storage.log.Marker;
 import dev.baton.storage.log.SharedLog;
 import dev.baton.storage.store.RocksStateStore;
+import dev.baton.storage.store.StoreResources;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,7 +37,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,18 +50,24 @@ final class LogReplayer implements Closeable {
       JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES / Shards.SHARD_COUNT;
 
   private final CostMeter meter;
-private final StatusPoller poller;
+  private final StatusPoller poller;
   private final List<Entry> unsyncedEntries = new ArrayList<>();
   private final Closer resources = Closer.create();
-  
+
   private final RocksStateStore store;
   private final SharedLog sharedLog;
   private @Nullable Shard shard;
   private long lastIndex;
   private long snapshotPosition;
-  
 
-  LogReplayer(Path dataDirectory, StoreResources storeResources, CostMeter meter) throws IOException { this.meter = meter; poller = new StatusPoller(meter); store = new RocksStateStore(Files.createDirectories(dataDirectory).resolve("state"), storeResources, _ -> {}); resources.register(store::close);
+  LogReplayer(Path dataDirectory, StoreResources storeResources, CostMeter meter)
+      throws IOException {
+    this.meter = meter;
+    poller = new StatusPoller(meter);
+    store =
+        new RocksStateStore(
+            Files.createDirectories(dataDirectory).resolve("state"), storeResources, _ -> {});
+    resources.register(store::close);
     var segments = resources.register(new FileSegmentStore(dataDirectory.resolve("log")));
     sharedLog =
         resources.register(
@@ -109,21 +113,25 @@ private final StatusPoller poller;
 
   private void replayEntry(ByteString bytes) throws IOException {
     LogEntry proposedEntry = Messages.parseWithoutCopy(LogEntry.parser(), bytes);
-    ByteString payload = meter.computeValue(CostMeter.Part.LEADER_ENCODING, () -> EntryCompression.encodeEntry(proposedEntry));
+    ByteString payload =
+        meter.computeValue(
+            CostMeter.Part.LEADER_ENCODING, () -> EntryCompression.encodeEntry(proposedEntry));
     unsyncedEntries.add(new Entry(TERM, ++lastIndex, new EntryPayload(payload)));
     // On a server, one entry of each shard shares a sync.
     if (unsyncedEntries.size() == Shards.SHARD_COUNT) {
       appendEntries();
     }
-    meter.runAction(CostMeter.Part.PARSE, () -> new EntryPayload(payload).consumeEntry(this::applyEntry));
-if (sharedLog.getUncompressedPosition() - snapshotPosition >= SNAPSHOT_INTERVAL_BYTES) {
+    meter.runAction(
+        CostMeter.Part.PARSE, () -> new EntryPayload(payload).consumeEntry(this::applyEntry));
+    if (sharedLog.getUncompressedPosition() - snapshotPosition >= SNAPSHOT_INTERVAL_BYTES) {
       saveSnapshot();
     }
   }
 
   private void applyEntry(Slice bytes) {
     var entry = new EntryView(bytes);
-    meter.runAction(CostMeter.Part.APPLY, () -> requireNonNull(shard).applyEntry(lastIndex, TERM, entry));
+    meter.runAction(
+        CostMeter.Part.APPLY, () -> requireNonNull(shard).applyEntry(lastIndex, TERM, entry));
   }
 
   private void appendEntries() {
@@ -167,8 +175,4 @@ if (sharedLog.getUncompressedPosition() - snapshotPosition >= SNAPSHOT_INTERVAL_
         sizeBytes.get() >> 20,
         cpuNanos / 1_000_000);
   }
-
-  
-
-  
 }

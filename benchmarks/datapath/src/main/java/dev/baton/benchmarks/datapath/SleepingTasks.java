@@ -21,7 +21,9 @@ import java.util.Locale;
 import java.util.Random;
 import java.util.UUID;
 
-/** Measures what a task that sleeps costs one replica: memory, the collector's work and a restart. */
+/**
+ * Measures what a task that sleeps costs one replica: memory, the collector's work and a restart.
+ */
 final class SleepingTasks {
   private static final int ENTRY_TASK_COUNT = 100;
   private static final long MAX_SLEEP_MILLIS = Duration.ofDays(30).toMillis();
@@ -61,7 +63,8 @@ final class SleepingTasks {
       stateMachine.applyEntry(index, /* term= */ 1, entry.build());
     }
     checkState(
-        state.getOwnership().getGroups().stream().allMatch(group -> group.getRunnableTasks().isEmpty()),
+        state.getOwnership().getGroups().stream()
+            .allMatch(group -> group.getRunnableTasks().isEmpty()),
         "A task does not sleep");
   }
 
