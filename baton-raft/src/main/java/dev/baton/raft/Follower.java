@@ -16,6 +16,7 @@ final class Follower implements Role {
   /** Invariant: the log equals that of this term's leader up to this index. It may be unsynced. */
   private long matchIndex;
 
+  private long leaderCommitIndex;
   private long acknowledgedIndex;
   private long readRound;
   private boolean isResponseDue;
@@ -107,7 +108,15 @@ final class Follower implements Role {
       // This leader created the last entry, so it need not send what a rejoin has copied.
       matchIndex = log.getLastIndex();
     }
-    state.commitEntries(Math.min(append.commitIndex(), matchIndex));
+    recordCommitIndex(senderName, append.commitIndex());
+  }
+
+  /** A read index can overtake its entries, so it is retained for them. */
+  void recordCommitIndex(String senderName, long commitIndex) {
+    if (senderName.equals(leaderName)) {
+      leaderCommitIndex = Math.max(leaderCommitIndex, commitIndex);
+      state.commitEntries(Math.min(leaderCommitIndex, matchIndex));
+    }
   }
 
   private void sendResponseIfDue(String currentLeaderName) {

@@ -73,6 +73,7 @@ final class LeadershipTransfer {
 
   private void setTarget(Replicator target) {
     targetName = target.name;
+    target.endBatching();
     sinceStart.restart();
     sinceRequest.stop();
   }

@@ -44,6 +44,9 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
     if (body instanceof Message.ReadResponse response) {
       // A quorum has confirmed this index after the read began, so later terms do not affect it.
       state.reads.confirmReads(response.readId(), response.readIndex());
+      if (message.term() == state.getTerm() && state.role instanceof Follower follower) {
+        follower.recordCommitIndex(senderName, response.readIndex());
+      }
     } else if (body instanceof Message.Suspicion suspicion) {
       dispatchSuspicion(senderName, message.term(), suspicion);
     } else if (message.term() < state.getTerm()) {

@@ -22,6 +22,9 @@ import java.util.function.LongSupplier;
 public final class RaftServer {
   private static final long MAX_INCARNATION = 1L << 62;
 
+  /** For a follower that no commit waits for. A failure of the faster one costs this much more. */
+  private static final long BATCH_INTERVAL_MILLIS = 20;
+
   private final ServerContext context;
   private final Map<Integer, Replica> replicasByShard = new TreeMap<>();
 
@@ -35,6 +38,7 @@ public final class RaftServer {
   private final Set<Replica> syncingReplicas = new LinkedHashSet<>();
 
   private final Map<Integer, Long> claimedTermByShard = new TreeMap<>();
+  private final Stopwatch sinceBatch;
   private Envelope.Claims claims;
   private boolean haveClaimsChanged;
 
@@ -53,6 +57,7 @@ public final class RaftServer {
         "incarnation=%s must be between 0 and 2^62",
         incarnation);
     context = new ServerContext(name, options, incarnation, nowMillis, wallClock);
+    sinceBatch = new Stopwatch(context);
     claims = new Envelope.Claims(context.generateId(), Map.of());
   }
 
@@ -123,6 +128,10 @@ public final class RaftServer {
   /** Advances the timeouts. Call it several times in each heartbeat interval. */
   public void tick(long nowMillis) {
     context.advanceTime(nowMillis);
+    if (sinceBatch.isDue(BATCH_INTERVAL_MILLIS)) {
+      sinceBatch.restart();
+      context.isBatchDue = true;
+    }
     changedReplicas.addAll(waitingReplicas);
     for (Peer peer : context.peersByName.values()) {
       if (peer.updateHealth()) {
@@ -184,6 +193,7 @@ public final class RaftServer {
       updateClaim(replica.getShard(), replica.getClaimedTerm());
     }
     changedReplicas.clear();
+    context.isBatchDue = false;
     var output =
         new Output(
             context.closeBatch(),

@@ -69,6 +69,5 @@ final class ReadRounds {
 
   void answerFollower(Replicator follower, long readId) {
     state.sendMessage(follower.name, new Message.ReadResponse(readId, state.log.getCommitIndex()));
-    follower.expediteCommitIndex();
   }
 }

@@ -20,6 +20,9 @@ final class Replicator {
   private final Stopwatch sinceSend;
   private final Stopwatch sinceUnansweredSend;
 
+  /** Runs while the follower acknowledges only entries that others have committed. */
+  private final Stopwatch sinceOutpaced;
+
   /** The follower has synced the leader's entries up to here. Invariant: matchIndex < nextIndex. */
   private long matchIndex;
 
@@ -37,8 +40,6 @@ final class Replicator {
   /** The hint of the last rejection since the last response. */
   private @Nullable LogPosition lastHint;
 
-  private boolean isCommitIndexAwaited;
-
   /** The follower is rejoining, or may return with another disk, so entries await its response. */
   private boolean isProbing;
 
@@ -49,6 +50,7 @@ final class Replicator {
     nextIndex = log.getLastIndex() + 1;
     inflightEntries = new ByteWindow(state.options.maxInflightBytes());
     sinceSend = new Stopwatch(state.server);
+    sinceOutpaced = new Stopwatch(state.server);
     sinceUnansweredSend = new Stopwatch(state.server);
   }
 
@@ -93,9 +95,9 @@ final class Replicator {
     isProbing = true;
   }
 
-  /** Sends the commit index without the usual delay, because a read waits for it. */
-  void expediteCommitIndex() {
-    isCommitIndexAwaited = sentCommitIndex < log.getCommitIndex();
+  /** Sends each entry at once, until the other followers are faster again. */
+  void endBatching() {
+    sinceOutpaced.stop();
   }
 
   void handleResponse(Message.AppendResponse response) {
@@ -106,7 +108,10 @@ final class Replicator {
         response.syncedIndex(),
         log.getLastIndex());
     sinceUnansweredSend.stop();
-    matchIndex = Math.max(matchIndex, response.syncedIndex());
+    if (response.syncedIndex() > matchIndex) {
+      matchIndex = response.syncedIndex();
+      sinceOutpaced.setRunning(matchIndex <= log.getCommitIndex());
+    }
     nextIndex = Math.max(nextIndex, matchIndex + 1);
     inflightEntries.releaseEntries(matchIndex);
     confirmedCommitIndex = Math.max(confirmedCommitIndex, response.commitIndex());
@@ -152,7 +157,8 @@ final class Replicator {
       nextIndex = log.getSnapshot().position().index() + 1;
       sinceSend.restart();
     }
-    if (!isProbing) {
+    boolean isDeferred = isSendDeferred();
+    if (!isProbing && !isDeferred) {
       sendEntries(readRound);
     }
     // A witness is probed until it reports its state.
@@ -166,12 +172,22 @@ final class Replicator {
         sentCommitIndex < log.getCommitIndex()
             ? state.options.heartbeatIntervalMillis()
             : state.options.retryIntervalMillis();
-    if (sentReadRound < readRound
-        || isCommitIndexAwaited
-        || (!isSettled && sinceSend.isDue(intervalMillis))) {
+    if (!isDeferred
+        && (sentReadRound < readRound || (!isSettled && sinceSend.isDue(intervalMillis)))) {
       sendAppend(List.of(), readRound);
     }
     return !isSettled;
+  }
+
+  /**
+   * No commit waits for the slower follower, so it gets fewer and larger messages, and needs fewer
+   * syncs. A committed entry is not deferred, because a read may wait for it.
+   */
+  private boolean isSendDeferred() {
+    return !state.server.isBatchDue
+        && sinceOutpaced.hasReached(state.options.retryIntervalMillis())
+        && nextIndex > log.getCommitIndex()
+        && nextIndex >= log.getFirstCachedIndex();
   }
 
   private void sendEntries(long readRound) {
@@ -212,7 +228,7 @@ final class Replicator {
         name, new Message.Append(previous, entries, log.getCommitIndex(), generation, readRound));
     sentCommitIndex = log.getCommitIndex();
     sentReadRound = readRound;
-    isCommitIndexAwaited = false;
+
     sinceSend.restart();
     sinceUnansweredSend.setRunning(true);
   }

@@ -28,6 +28,11 @@ final class ServerContext {
 
   long syncedBatchId;
 
+  /**
+   * True from certain ticks until the next flush, which sends the deferred appends of all shards.
+   */
+  boolean isBatchDue;
+
   /** The caller's monotonic clock at the latest input. */
   private long monotonicMillis;
 

@@ -88,6 +88,18 @@ class ReadIndexTest {
   }
 
   @Test
+  void followerCommitsReadIndexThatOvertakesItsEntries() {
+    ScriptedReplica follower = ScriptedReplica.startFollower(1, 1);
+    follower.receiveMessage("b", 1, ScriptedReplica.createAppend(new LogPosition(1, 1), 0));
+
+    follower.receiveMessage("b", 1, new Message.ReadResponse(follower.replica.requestRead(), 2));
+    assertThat(follower.getStatus().commitIndex()).isEqualTo(1);
+    follower.receiveMessage("b", 1, ScriptedReplica.createAppend(new LogPosition(1, 1), 0, 1, 1));
+
+    assertThat(follower.getStatus().commitIndex()).isEqualTo(2);
+  }
+
+  @Test
   void followerRepeatsRequestToNextLeaderAndIgnoresUnknownId() {
     ScriptedReplica follower = ScriptedReplica.startFollower(1, 1);
     long readId = follower.replica.requestRead();

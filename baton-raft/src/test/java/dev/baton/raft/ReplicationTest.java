@@ -190,6 +190,33 @@ class ReplicationTest {
   }
 
   @Test
+  void batchesEntriesForFollowerUntilCommitNeedsIt() {
+    leader.proposeEntries(1);
+    leader.completeSync();
+    leader.acknowledgeEntries(3, "b", "c");
+    leader.advanceTime(RaftOptions.DEFAULT.retryIntervalMillis(), "b", "c");
+    leader.clearOutput();
+
+    leader.proposeEntries(1);
+    leader.proposeEntries(1);
+    assertThat(takeSentIndexes("b")).containsExactly(List.of(4L), List.of(5L));
+    assertThat(takeSentIndexes("c")).isEmpty();
+    leader.advanceTime(20, "b", "c");
+    assertThat(takeSentIndexes("c")).containsExactly(List.of(4L, 5L));
+
+    leader.proposeEntries(1);
+    leader.completeSync();
+    leader.acknowledgeEntries(6, "b");
+    assertThat(takeSentIndexes("c")).as("committed entries").containsExactly(List.of(6L));
+
+    leader.proposeEntries(1);
+    leader.advanceTime(20, "b", "c");
+    leader.acknowledgeEntries(7, "c");
+    leader.proposeEntries(1);
+    assertThat(takeSentIndexes("c")).containsExactly(List.of(7L), List.of(8L));
+  }
+
+  @Test
   void campaignsOnRequestOnlyWithLastEntryOfLeader() {
     var node = ScriptedReplica.startFollower(1, 1);
 

@@ -51,7 +51,10 @@ public final class EnvelopeCodec {
           encodeBody(message.body(), parts)
               .setShard(message.shard())
               .setTerm(message.term())
-              .setCommitted(LogRecords.encodePosition(message.committed())));
+              .setCommittedTerm(message.committed().position().term())
+              .setCommittedIndex(message.committed().position().index())
+              .setLineage(
+                  LineageCodec.encodeLineage(message.shard(), message.committed().lineage())));
     }
     ByteString headerBytes = header.build().toByteString();
     parts.addFirst(headerBytes);
@@ -72,7 +75,9 @@ public final class EnvelopeCodec {
           new Message(
               message.getShard(),
               message.getTerm(),
-              LogRecords.decodePosition(message.getCommitted()),
+              new LineagePosition(
+                  LineageCodec.decodeLineage(message.getShard(), message.getLineage()),
+                  new LogPosition(message.getCommittedTerm(), message.getCommittedIndex())),
               decodeBody(message, payloads)));
     }
     RaftClaims claims = header.getClaims();

@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +67,7 @@ public final class RaftLoop implements Executor, Closeable {
   private final PeerTransport transport;
   private final EnvelopeSender sender;
   private final BatchWriter writer;
-  private final PassSchedule schedule = new PassSchedule();
+  private final PassSchedule schedule = new PassSchedule(System.nanoTime());
   private final Queue<Runnable> inputs = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Map<Integer, RaftNode> nodesByShard = new HashMap<>();
@@ -84,6 +85,7 @@ public final class RaftLoop implements Executor, Closeable {
   // False while the thread runs a pass or waits for its interval, after which it polls the queue.
   private volatile boolean needsWakeUp;
 
+  private volatile boolean isIdle;
   private volatile boolean isClosed;
 
   public RaftLoop(String nodeName, SharedLog log, PeerTransport transport) {
@@ -102,26 +104,27 @@ public final class RaftLoop implements Executor, Closeable {
   /** Queues an input. If it throws, every replica restarts. See {@link #runForNode}. */
   @Override
   public void execute(Runnable input) {
-    if (!isClosed) {
-      inputs.add(input);
-      wakeUp();
-    }
+    enqueueInput(input, () -> true);
   }
 
   /** Like {@link #execute}, but a tick that is imminent takes the proposals of all threads. */
   public void executeProposal(Runnable input) {
-    if (!isClosed) {
-      inputs.add(input);
-      if (!PassSchedule.isTickImminent(nextTickNanos, System.nanoTime())) {
-        wakeUp();
-      }
-    }
+    enqueueInput(input, () -> !PassSchedule.isTickImminent(nextTickNanos, System.nanoTime()));
   }
 
-  private void wakeUp() {
-    if (needsWakeUp) {
-      needsWakeUp = false;
-      LockSupport.unpark(thread);
+  /** Returns whether the thread skips ticks. It is thread-safe. */
+  public boolean isIdle() {
+    return isIdle;
+  }
+
+  /** An input that is not urgent once it has been queued waits for the next pass. */
+  private void enqueueInput(Runnable input, BooleanSupplier isUrgent) {
+    if (!isClosed) {
+      inputs.add(input);
+      if (needsWakeUp && isUrgent.getAsBoolean()) {
+        needsWakeUp = false;
+        LockSupport.unpark(thread);
+      }
     }
   }
 
@@ -195,11 +198,13 @@ public final class RaftLoop implements Executor, Closeable {
       Envelope envelope = EnvelopeCodec.decodeEnvelope(senderName, nodeName, bytes);
       int sizeBytes = bytes.size();
       queuedBytes.addAndGet(sizeBytes);
-      execute(
+      boolean isHeartbeat = envelope.messages().isEmpty() && envelope.claims() == null;
+      enqueueInput(
           () -> {
             queuedBytes.addAndGet(-sizeBytes);
             receiveEnvelope(envelope);
-          });
+          },
+          () -> !isHeartbeat);
     }
     return EMPTY_REPLY;
   }
@@ -226,6 +231,7 @@ public final class RaftLoop implements Executor, Closeable {
 
         boolean isTickDue = startNanos - nextTickNanos >= 0;
         if (isTickDue) {
+          isIdle = schedule.isIdle(startNanos);
           nextTickNanos = schedule.getNextTickNanos(startNanos);
         }
         for (Runnable input;
@@ -242,7 +248,9 @@ public final class RaftLoop implements Executor, Closeable {
       }
       if (inputCount < MAX_INPUTS_PER_FLUSH) {
         awaitNextPass(
-            inputCount == 0 ? startNanos : schedule.finishPass(startNanos, System.nanoTime()));
+            inputCount == 0 || isIdle
+                ? startNanos
+                : schedule.finishPass(startNanos, System.nanoTime()));
       }
     }
   }
@@ -303,6 +311,10 @@ public final class RaftLoop implements Executor, Closeable {
   private void flushOutput() {
     Output output = server.flush();
     long nowNanos = System.nanoTime();
+    if (!output.writes().isEmpty()
+        || output.envelopes().stream().anyMatch(envelope -> !envelope.messages().isEmpty())) {
+      recordActivity(nowNanos);
+    }
     writer.writeBatch(
         output.batchId(),
         output.writes(),
@@ -329,6 +341,14 @@ public final class RaftLoop implements Executor, Closeable {
       for (Envelope envelope : output.envelopes()) {
         sender.sendEnvelope(envelope, getNowMillis());
       }
+    }
+  }
+
+  private void recordActivity(long nowNanos) {
+    schedule.recordActivity(nowNanos);
+    if (isIdle) {
+      isIdle = false;
+      nextTickNanos = schedule.getNextTickNanos(nowNanos);
     }
   }
 

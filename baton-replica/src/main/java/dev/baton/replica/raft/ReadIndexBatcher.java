@@ -114,9 +114,14 @@ final class ReadIndexBatcher {
     return round;
   }
 
-  /** Slow rounds start only at a tick, so that those of all shards share packets and wake-ups. */
+  /**
+   * Unless the server is idle, slow rounds start only at a tick, so that those of all shards share
+   * packets and wake-ups.
+   */
   private void startRoundIfFast() {
-    if (nextRound != null && startedRounds.isEmpty() && lastRoundNanos < SLOW_ROUND_NANOS) {
+    if (nextRound != null
+        && startedRounds.isEmpty()
+        && (lastRoundNanos < SLOW_ROUND_NANOS || context.loop().isIdle())) {
       roundStarter.run();
     }
   }
