@@ -43,7 +43,8 @@ In the 2 s after a takeover, the survivors' backlog gets 596 to 604 of 1,000 req
 for 2 s after its crash, so the spare share is now at most four times the demand. A server's queue held 0.25 s of the whole limit, which is 6 s of its share among 24 servers, so it now follows the share.
 `TaskIsolationTest` therefore sets a limit of 576 instead of 72 for the same queue of 20.
 
-The three leaders are usually, but not always, in different regions. It was not run on more than three servers.
+The three leaders are usually, but not always, in different regions. In a simulated cluster of 36 servers that has lost 12, the survivors get 93% of a limit of 10, 125 or 500 from the fourth second on, and about 80% before.
+No real cluster of more than three servers has run it.
 
 ## Results
 

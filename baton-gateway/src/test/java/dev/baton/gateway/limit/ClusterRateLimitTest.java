@@ -202,6 +202,22 @@ class ClusterRateLimitTest {
     assertThat(cluster.getMaxCountInOneSecond()).isLessThanOrEqualTo(LIMIT);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 125, 500})
+  void dividesLimitAmongTheSurvivorsOfALargeCluster(int limit) {
+    int serverCount = 36;
+    var cluster = new SimulatedRateCluster(limit, 1, serverCount);
+    for (int index = 0; index < serverCount; index++) {
+      cluster.getServer(index).paused = index % 3 == 0;
+      cluster.getServer(index).backlogCount = BACKLOG_COUNT;
+    }
+    cluster.startCoordinator(0, 4);
+    cluster.advanceTime(4_000);
+
+    assertThat(cluster.advanceTime(20_000)).isGreaterThanOrEqualTo(limit * 20 * 9 / 10);
+    assertThat(cluster.getMaxCountInOneSecond()).isLessThanOrEqualTo(limit);
+  }
+
   @Test
   void holdsLimitWhenPausedCoordinatorResumes() {
     var cluster = new SimulatedRateCluster(LIMIT, 1);

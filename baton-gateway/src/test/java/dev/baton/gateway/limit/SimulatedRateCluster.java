@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Three servers with real shares and coordinators, unrelated clocks and a seeded network, in steps
+ * Servers in three regions with real shares and coordinators, unrelated clocks and a seeded network, in steps
  * of 1 ms.
  */
 final class SimulatedRateCluster {
@@ -143,9 +143,13 @@ final class SimulatedRateCluster {
 
   /** Each server is the coordinator with its index, and has finished its recovery period. */
   SimulatedRateCluster(int limit, long seed) {
+    this(limit, seed, SERVER_COUNT);
+  }
+
+  SimulatedRateCluster(int limit, long seed, int serverCount) {
     this.limit = limit;
     random = new Random(seed);
-    servers = IntStream.range(0, SERVER_COUNT).mapToObj(Server::new).toList();
+    servers = IntStream.range(0, serverCount).mapToObj(Server::new).toList();
     for (int index = 0; index < COORDINATOR_COUNT; index++) {
       startCoordinator(index, index);
     }
@@ -220,7 +224,7 @@ final class SimulatedRateCluster {
   private void sendMessage(int sourceIndex, int targetIndex, Runnable delivery) {
     if (random.nextDouble() >= lossProbability && !getServer(targetIndex).paused) {
       long delayMillis =
-          ONE_WAY_MILLIS[sourceIndex][targetIndex] + random.nextLong(maxJitterMillis + 1);
+          ONE_WAY_MILLIS[sourceIndex % 3][targetIndex % 3] + random.nextLong(maxJitterMillis + 1);
       events.add(new Event(nowMillis + delayMillis, delivery));
     }
   }
