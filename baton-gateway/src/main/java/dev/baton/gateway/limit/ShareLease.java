@@ -100,6 +100,8 @@ final class ShareLease {
       return;
     }
     awaitingGrant = false;
+    // A backlog has waited for this grant, so it gets the burst of an idle period.
+    pacingTokens += BURST_SECONDS * Math.max(0, grant.getShare() - share);
     share = grant.getShare();
     // Measured from the request, so that a delayed grant cannot extend the lease.
     leaseDeadlineNanos = requestedAtNanos + LEASE_NANOS;

@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Servers in three regions with real shares and coordinators, unrelated clocks and a seeded network, in steps
- * of 1 ms.
+ * Servers in three regions with real shares and coordinators, unrelated clocks and a seeded
+ * network, in steps of 1 ms.
  */
 final class SimulatedRateCluster {
   static final int SERVER_COUNT = 3;
