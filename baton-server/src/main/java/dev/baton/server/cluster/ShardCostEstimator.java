@@ -26,7 +26,9 @@ final class ShardCostEstimator {
 
   /** Returns the estimate in millionths of a core, or 0 before the first sample. */
   int updateEstimate(ServerState server, ServerHistory history, long nowNanos) {
+    // The backlogs of a server that is not ready take all CPU, whatever a shard needs.
     if (nowNanos - sampledAtNanos >= SAMPLE_INTERVAL_NANOS
+        && server.status().getReady()
         && !history.hasChangedSince(nowNanos - SETTLING_NANOS)) {
       sampledAtNanos = nowNanos;
       // The shards of a saturated server make fewer calls than they would elsewhere.

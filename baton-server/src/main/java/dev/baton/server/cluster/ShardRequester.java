@@ -119,15 +119,14 @@ final class ShardRequester {
 
   /**
    * Catch-up and compilers inflate a new server's CPU use, so its delays decide. But a replica with
-   * a backlog does not survive another failure, so backlogs get the CPU before a second step.
+   * a backlog does not survive another failure, and calls would wait behind it, so backlogs get the
+   * CPU first.
    */
   private static boolean hasSpareCapacity(ServerState self, ServerState leader) {
     long delayMillis =
         self.computeThreadDelayMillis(STANDING) + self.getLoad().getWorkers().getStandingMillis();
     return delayMillis <= Math.max(MAX_IDLE_DELAY_MILLIS, leader.computeCallDelayMillis(RECENT))
-        && (self.status().getReady()
-            || self.getLeaderCount() == 0
-            || self.getUtilization() <= Bottleneck.RELAXED_UTILIZATION);
+        && (self.status().getReady() || self.getUtilization() <= Bottleneck.RELAXED_UTILIZATION);
   }
 
   /**

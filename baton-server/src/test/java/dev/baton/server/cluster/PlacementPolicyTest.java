@@ -271,14 +271,17 @@ class PlacementPolicyTest {
   }
 
   @Test
-  void returnsOnlyOneShardWhileBacklogsUseCpu() {
+  void returnsNoShardWhileBacklogsUseCpu() {
     cluster.load = 0.5;
-    cluster.getStatus("c1").setReady(false).addAllCaughtUpShards(cluster.listShards("c1"));
-    cluster.getServer("c1").clientCores = 1.1;
+    List<Integer> shards = cluster.listShards("c1");
+    cluster.getStatus("c1").setReady(false);
+    cluster.getServer("c1").clientCores = 1.3;
     failForSeconds("c1", 1);
+    cluster.runForSeconds(5);
 
+    cluster.getStatus("c1").addAllCaughtUpShards(shards);
     cluster.runForSeconds(90);
-    assertThat(cluster.listShards("c1")).hasSize(1);
+    assertThat(cluster.listShards("c1")).isEmpty();
 
     cluster.getStatus("c1").setReady(true).clearCaughtUpShards();
     cluster.getServer("c1").clientCores = 0;
