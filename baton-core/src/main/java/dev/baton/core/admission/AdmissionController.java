@@ -25,6 +25,8 @@ public final class AdmissionController {
    */
   private static final long MAX_HTTP_MILLIS_FOR_SHARDS = 200;
 
+  private static final long CONGESTED_HTTP_MILLIS = 500;
+
   private final RateLimiter readLimiter = new RateLimiter(WorkClass.READ);
   private final RateLimiter signalLimiter = new RateLimiter(WorkClass.SIGNAL);
   private final Map<ThrottleKey, ForwardingThrottle> throttles = new HashMap<>();
@@ -109,6 +111,11 @@ public final class AdmissionController {
     if (throttle != null) {
       throttle.recordResult(refusal, nowNanos);
     }
+  }
+
+  /** Returns whether requests wait so long that their refusals will soon be too late. */
+  public boolean isHttpCongested() {
+    return httpDelayMillis >= CONGESTED_HTTP_MILLIS;
   }
 
   /** As {@link #findRefusal}, for a read that another server has admitted. */

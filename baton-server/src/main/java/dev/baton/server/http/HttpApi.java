@@ -16,6 +16,7 @@ import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.http.exchange.RequestAdmission;
 import dev.baton.server.http.exchange.RequestPipeline;
 import dev.baton.server.http.exchange.UpgradeFilter;
+import dev.baton.server.http.exchange.WriteFailureFilter;
 import dev.baton.server.security.RedactingRouter;
 import dev.baton.server.security.ServerSecurity;
 import io.netty.channel.Channel;
@@ -135,6 +136,7 @@ public final class HttpApi {
     connections.registerConnection(connection);
     if (connection.protocolVersion() == HttpVersion.HTTP_2) {
       FlushBatcher.installHandler(connection);
+      WriteFailureFilter.installHandler(connection);
     }
   }
 

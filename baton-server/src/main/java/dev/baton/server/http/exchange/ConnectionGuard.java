@@ -29,12 +29,15 @@ public final class ConnectionGuard {
   private final HttpLimits limits;
   private final Map<Channel, ConnectionState> states = new ConcurrentHashMap<>();
 
+  private final FloodLimiter floods = new FloodLimiter();
+
   private static final class ConnectionState {
     final Channel channel;
     final BodyBacklogMeter bodyBacklog = new BodyBacklogMeter();
     volatile long lastProgressNanos = System.nanoTime();
     volatile @Nullable BooleanSupplier sessionCondition;
     int unwrittenReplyCount;
+    int congestedRefusalCount;
 
     ConnectionState(Channel channel) {
       this.channel = channel;
@@ -98,6 +101,17 @@ public final class ConnectionGuard {
     ConnectionState state = findState(connection);
     if (state != null) {
       state.lastProgressNanos = System.nanoTime();
+    }
+  }
+
+  void recordRefusal(HttpConnection connection, boolean isCongested) {
+    ConnectionState state = findState(connection);
+    if (state == null) {
+      return;
+    }
+    state.congestedRefusalCount = isCongested ? state.congestedRefusalCount + 1 : 0;
+    if (state.congestedRefusalCount == FloodLimiter.MIN_FLOOD_REFUSAL_COUNT) {
+      floods.limitFlood(state.channel, state::closeChannel);
     }
   }
 

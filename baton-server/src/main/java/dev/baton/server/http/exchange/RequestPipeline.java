@@ -100,6 +100,7 @@ public final class RequestPipeline {
       ApiException refusal = admission.findRefusal(workClass, shard, bodyBacklogMillis);
       if (refusal != null) {
         Future<Void> written = writer.sendProblem(request, refusal);
+        connections.recordRefusal(request.connection(), admission.controller().isHttpCongested());
         if (bodyBacklogMillis > 0) {
           // A reset without an error code stops the upload, and must follow the whole reply.
           written.onSuccess(_ -> request.response().reset());

@@ -130,7 +130,11 @@ final class ResponseWriter {
     Vertx vertx = Vertx.currentContext().owner();
     long timerId =
         vertx.setTimer(DISCARD_TIMEOUT_MILLIS, _ -> abortRequest(request, Http2Error.NO_ERROR));
-    request.handler(null).endHandler(_ -> vertx.cancelTimer(timerId)).resume();
+    request
+        .handler(null)
+        .exceptionHandler(_ -> vertx.cancelTimer(timerId))
+        .endHandler(_ -> vertx.cancelTimer(timerId))
+        .resume();
   }
 
   private Future<Void> writeMetered(
