@@ -64,7 +64,7 @@ The builds also differ by other work, and the second ran on a busier machine. At
 
 - **That Protobuf objects were most of apply.** Removing them from the three frequent commands saved an eighth. Half of apply was in commands that a task has once or twice: its start, signals, end and expiry.
   They run with cold code, and the first flat version made them slower, because each changed field cost a parse and a serialization of the progress. Editing single fields in the blob,
-  a hash table instead of a tree for unsaved index keys, and flags that spare a completion the decoding of its step gained twice as much as the layout.
+  a hash table instead of a tree for unsaved index keys, and flags that spare a completion the decoding of its step saved 2.3 µs of apply, against 1.3 for the layout.
 - **That the write of a batch waits for cache misses, which a prefetch would overlap.** The prefetch took 9% of the writer's time, and the writer's total did not fall. It was removed.
 - **That flat chunk lists would shorten the pauses further.** No gain was visible. They stayed because they remove the last two objects of each live task.
 - **That a faster compression level pays.** Level -5 instead of -1 saves 0.9 µs on the leader and 0.2 on each follower, and adds 13% to the log's bytes. It was not changed.
@@ -75,10 +75,10 @@ The three parts together were to reach 60 µs. They are at about 125 in the clus
 
 | Part, cluster | µs | What it is |
 |---|---|---|
-| The leader's logic | 28 | Validating a request by building it, reserving capacity, encoding notifications, and lookups with cold caches. No item exceeds 3. |
-| Updates, reports and timers | 23 | 2.8 for a command on a replica, with its decoding, event and SHA-256. The prototype needed 0.7 for a few array accesses, so most of this machine's cost is cache misses and shared cores. |
-| Starts, signals, ends and expiries | 11 | Expiry still reads RocksDB on the shard's thread. So do a repeated start, a queued signal's value and a retried call's request. |
-| Decompression; parking and the loop; queries | 4; 5; 3 | |
+| The leader's logic | 24 | Validating a request by building it, reserving capacity, encoding notifications, and lookups with cold caches. No item exceeds 3. |
+| Updates, reports and timers | 21 | 2.6 for a command on a replica, with its decoding, event and SHA-256. The prototype needed 0.7 for a few array accesses. |
+| Starts, signals, ends and expiries | 14 | Expiry still reads RocksDB on the shard's thread. So do a repeated start, a queued signal's value and a retried call's request. |
+| Decompression; parking and the loop; queries | 4; 7; 3 | |
 | Background writes | 16 | 10 for the history files, which receive every payload a second time. Only [payloads that stay in the log](history-files.md#choice) would remove that. |
 | Reads and compactions | 18 | |
 | Collector | 16 | About 13 MB survive each pause at this load, and they are not the live state. |
