@@ -81,8 +81,12 @@ public final class OpenStep {
   private int revision;
   private int flags;
   private int attemptCount;
-  private @Nullable OpenStepFields fields;
-  private @Nullable OpenStepRecord record;
+
+  // Decoded on demand, each as of its own revision.
+  private OpenStepFields fields = OpenStepFields.EMPTY;
+  private int fieldsRevision;
+  private OpenStepRecord record = OpenStepRecord.getDefaultInstance();
+  private int recordRevision;
 
   OpenStep(Task task, int index) {
     this.task = task;
@@ -99,12 +103,10 @@ public final class OpenStep {
 
   /** Costs a parse after each change of the step. */
   public OpenStepRecord getRecord() {
-    findAddress();
-    if (record == null) {
+    if (findAddress() != NONE && recordRevision != revision) {
       record = getBytes().parseMessage(OpenStepRecord.parser());
-      if (task.isInMemory()) {
-        task.getId(); // A caller that retains this view can then still build the step's ID.
-      }
+      recordRevision = revision;
+      task.getId(); // A caller that retains this view can then still build the step's ID.
     }
     return record;
   }
@@ -146,9 +148,9 @@ public final class OpenStep {
   }
 
   OpenStepFields getFields() {
-    findAddress();
-    if (fields == null) {
+    if (findAddress() != NONE && fieldsRevision != revision) {
       fields = new OpenStepFields(getBytes());
+      fieldsRevision = revision;
     }
     return fields;
   }
@@ -170,12 +172,7 @@ public final class OpenStep {
     Slice blob = task.memory.blobs.getSlice(address, 0);
     flags = RecordPool.getInt(blob.getArray(), blob.getOffset() + FLAGS);
     attemptCount = RecordPool.getInt(blob.getArray(), blob.getOffset() + ATTEMPT_COUNT);
-    int storedRevision = RecordPool.getInt(blob.getArray(), blob.getOffset() + REVISION);
-    if (revision != storedRevision) {
-      revision = storedRevision;
-      fields = null;
-      record = null;
-    }
+    revision = RecordPool.getInt(blob.getArray(), blob.getOffset() + REVISION);
   }
 
   /** Returns the serialized record. */
@@ -207,7 +204,7 @@ public final class OpenStep {
 
   private void writeRecord(Slice bytes, int otherFlags) {
     fields = new OpenStepFields(bytes);
-    record = null;
+    fieldsRevision = ++revision;
     attemptCount = fields.attemptCount;
     flags =
         otherFlags
@@ -217,7 +214,7 @@ public final class OpenStep {
             | (fields.hasLostAttempt ? Flag.HAS_LOST_ATTEMPT : 0)
             | (fields.hasResentAfterAttempt ? Flag.RESENT : 0);
     changeCount = ++task.memory.stepChangeCount;
-    revision++;
+
     address = task.memory.blobs.putSuffix(address, RECORD, bytes);
     Slice blob = task.memory.blobs.getSlice(address, 0);
     RecordPool.putInt(blob.getArray(), blob.getOffset() + REVISION, revision);

@@ -21,6 +21,8 @@ final class OpenStepFields {
 
   private static final Slice LOST_ATTEMPT = Slice.encodeMessage(DataLosses.LOST_ATTEMPT);
 
+  static final OpenStepFields EMPTY = new OpenStepFields(Slice.EMPTY);
+
   StepKind kind = StepKind.STEP_KIND_UNSPECIFIED;
   StepState state = StepState.STEP_STATE_UNSPECIFIED;
   long scheduledAtMillis;

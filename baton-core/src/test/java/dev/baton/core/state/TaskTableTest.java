@@ -104,6 +104,23 @@ final class TaskTableTest {
     }
   }
 
+  @Test
+  void keepsTheLastReadRecordInTheViewOfAClosedStep() {
+    Task task = createTask("trip", 1);
+    OpenStepRecord record =
+        OpenStepRecord.newBuilder().setKind(STEP_KIND_SLEEP).setName("wait").build();
+    OpenStep step = state.getSteps().createStep(task, record);
+    assertThat(step.getRecord()).isEqualTo(record);
+
+    state
+        .getSteps()
+        .updateStep(task.findOpenStep(0), record.toBuilder().setAttemptCount(1).build());
+    assertThat(step.getAttemptCount()).isEqualTo(1);
+    state.getSteps().removeStep(task.findOpenStep(0));
+
+    assertThat(step.getRecord()).isEqualTo(record);
+  }
+
   private static Object buildValue(FieldDescriptor field) {
     return switch (field.getJavaType()) {
       case INT -> field.getNumber();
