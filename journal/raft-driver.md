@@ -79,7 +79,7 @@ A disk that stalls for 5 s makes the server silent. Restarting the replicas inst
 
 ## Connections
 
-An envelope is divided, and each part repeats the header.
+An envelope is divided, and each part repeats the header. [Later](commit-batching.md), shards came to share these connections.
 
 | Messages | Connection | Reason |
 |---|---|---|
