@@ -60,8 +60,8 @@ In the server, the log's thread took 27 µs a call with buffered writes in a slo
 
 ## An idle server
 
-Without tasks, the Raft thread used 20 millicores with 24 shards and 30 with 96, and peer I/O 17 and 19, in a JVM that was still compiling. The Raft thread now ticks every 24 ms while nothing is sent or written,
-and a heartbeat does not wake it. @IDLE@
+Without tasks, the Raft thread used 20 millicores with 24 shards and 30 with 96, and peer I/O 17 and 19, in a JVM that was still compiling. A heartbeat no longer wakes it.
+**Dropped: a tick every 24 ms while nothing is sent or written.** The figures fell by a fifth, as did those of every other thread. The log is still written several times a second, so the thread was probably seldom idle.
 A peer still costs about 8 millicores for heartbeats and keepalives, so 24 peers would cost a fifth of a core.
 
 ## What is left

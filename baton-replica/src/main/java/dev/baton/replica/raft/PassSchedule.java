@@ -22,10 +22,6 @@ final class PassSchedule {
   /** An entry whose commit takes longer has been replaced, or its replica has stopped. */
   private static final long SAMPLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
 
-  /** Without a write or a message for this long, only heartbeats need the ticks. */
-  private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
-
-  private static final int IDLE_SKIPPED_TICK_COUNT = 2;
   private static final int NO_SHARD = -1;
 
   private final BatchInterval interval = new BatchInterval(Duration.ofMillis(1));
@@ -34,19 +30,6 @@ final class PassSchedule {
   private int sampledShard = NO_SHARD;
   private long sampledIndex;
   private long sampleStartNanos;
-  private long lastActivityNanos;
-
-  PassSchedule(long nowNanos) {
-    lastActivityNanos = nowNanos;
-  }
-
-  void recordActivity(long nowNanos) {
-    lastActivityNanos = nowNanos;
-  }
-
-  boolean isIdle(long nowNanos) {
-    return nowNanos - lastActivityNanos >= IDLE_TIMEOUT_NANOS;
-  }
 
   void recordProposal(int shard, long index, long nowNanos) {
     if (sampledShard == NO_SHARD || nowNanos - sampleStartNanos > SAMPLE_TIMEOUT_NANOS) {
@@ -73,8 +56,7 @@ final class PassSchedule {
   /** Follows the tick of the shard threads, so that one pass takes the entries of all of them. */
   long getNextTickNanos(long nowNanos) {
     long offsetNanos = Math.min(MAX_TICK_OFFSET_NANOS, latencyNanos / LATENCY_TO_TICK_OFFSET_RATIO);
-    long skippedNanos = isIdle(nowNanos) ? IDLE_SKIPPED_TICK_COUNT * BatchInterval.TICK_NANOS : 0;
-    return BatchInterval.getNextTickNanos(nowNanos - offsetNanos) + offsetNanos + skippedNanos;
+    return BatchInterval.getNextTickNanos(nowNanos - offsetNanos) + offsetNanos;
   }
 
   /** Returns whether a proposal may wait for the Raft thread's tick at {@code tickNanos}. */

@@ -67,7 +67,7 @@ public final class RaftLoop implements Executor, Closeable {
   private final PeerTransport transport;
   private final EnvelopeSender sender;
   private final BatchWriter writer;
-  private final PassSchedule schedule = new PassSchedule(System.nanoTime());
+  private final PassSchedule schedule = new PassSchedule();
   private final Queue<Runnable> inputs = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Map<Integer, RaftNode> nodesByShard = new HashMap<>();
@@ -85,7 +85,6 @@ public final class RaftLoop implements Executor, Closeable {
   // False while the thread runs a pass or waits for its interval, after which it polls the queue.
   private volatile boolean needsWakeUp;
 
-  private volatile boolean isIdle;
   private volatile boolean isClosed;
 
   public RaftLoop(String nodeName, SharedLog log, PeerTransport transport) {
@@ -110,11 +109,6 @@ public final class RaftLoop implements Executor, Closeable {
   /** Like {@link #execute}, but a tick that is imminent takes the proposals of all threads. */
   public void executeProposal(Runnable input) {
     enqueueInput(input, () -> !PassSchedule.isTickImminent(nextTickNanos, System.nanoTime()));
-  }
-
-  /** Returns whether the thread skips ticks. It is thread-safe. */
-  public boolean isIdle() {
-    return isIdle;
   }
 
   /** An input that is not urgent once it has been queued waits for the next pass. */
@@ -231,7 +225,7 @@ public final class RaftLoop implements Executor, Closeable {
 
         boolean isTickDue = startNanos - nextTickNanos >= 0;
         if (isTickDue) {
-          isIdle = schedule.isIdle(startNanos);
+
           nextTickNanos = schedule.getNextTickNanos(startNanos);
         }
         for (Runnable input;
@@ -248,9 +242,7 @@ public final class RaftLoop implements Executor, Closeable {
       }
       if (inputCount < MAX_INPUTS_PER_FLUSH) {
         awaitNextPass(
-            inputCount == 0 || isIdle
-                ? startNanos
-                : schedule.finishPass(startNanos, System.nanoTime()));
+            inputCount == 0 ? startNanos : schedule.finishPass(startNanos, System.nanoTime()));
       }
     }
   }
@@ -311,10 +303,6 @@ public final class RaftLoop implements Executor, Closeable {
   private void flushOutput() {
     Output output = server.flush();
     long nowNanos = System.nanoTime();
-    if (!output.writes().isEmpty()
-        || output.envelopes().stream().anyMatch(envelope -> !envelope.messages().isEmpty())) {
-      recordActivity(nowNanos);
-    }
     writer.writeBatch(
         output.batchId(),
         output.writes(),
@@ -341,14 +329,6 @@ public final class RaftLoop implements Executor, Closeable {
       for (Envelope envelope : output.envelopes()) {
         sender.sendEnvelope(envelope, getNowMillis());
       }
-    }
-  }
-
-  private void recordActivity(long nowNanos) {
-    schedule.recordActivity(nowNanos);
-    if (isIdle) {
-      isIdle = false;
-      nextTickNanos = schedule.getNextTickNanos(nowNanos);
     }
   }
 

@@ -114,14 +114,9 @@ final class ReadIndexBatcher {
     return round;
   }
 
-  /**
-   * Unless the server is idle, slow rounds start only at a tick, so that those of all shards share
-   * packets and wake-ups.
-   */
+  /** Slow rounds start only at a tick, so that those of all shards share packets and wake-ups. */
   private void startRoundIfFast() {
-    if (nextRound != null
-        && startedRounds.isEmpty()
-        && (lastRoundNanos < SLOW_ROUND_NANOS || context.loop().isIdle())) {
+    if (nextRound != null && startedRounds.isEmpty() && lastRoundNanos < SLOW_ROUND_NANOS) {
       roundStarter.run();
     }
   }

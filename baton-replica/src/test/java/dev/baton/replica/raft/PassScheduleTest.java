@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PassScheduleTest {
-  private final PassSchedule schedule = new PassSchedule(0);
+  private final PassSchedule schedule = new PassSchedule();
 
   @ParameterizedTest
   @CsvSource({
@@ -39,16 +39,6 @@ class PassScheduleTest {
 
     assertThat(PassSchedule.isTickImminent(tickNanos, toNanos(7_900))).isFalse();
     assertThat(PassSchedule.isTickImminent(tickNanos, toNanos(8_100))).isTrue();
-  }
-
-  @Test
-  void skipsTicksWhileIdle() {
-    long nowNanos = toNanos(804_000);
-    assertThat(schedule.getNextTickNanos(nowNanos)).isEqualTo(toNanos(825_000));
-
-    schedule.recordActivity(nowNanos);
-
-    assertThat(schedule.getNextTickNanos(nowNanos)).isEqualTo(toNanos(809_000));
   }
 
   private static long toNanos(long micros) {
