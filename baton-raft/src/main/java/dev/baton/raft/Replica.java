@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One server's member of a shard's Raft group. It belongs to the thread that owns its {@link
@@ -95,6 +97,14 @@ public final class Replica {
   public void setPriority(int priority) {
     markChanged();
     state.priority = priority;
+  }
+
+  /** While this replica leads, it sends {@code followerName} neither entries nor a snapshot. */
+  public void setSuspendedFollower(@Nullable String followerName) {
+    if (!Objects.equals(followerName, state.suspendedFollowerName)) {
+      markChanged();
+      state.suspendedFollowerName = followerName;
+    }
   }
 
   /** Makes this replica a witness, or ends that. */

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that the roles of one replica share, and the rule that a promise waits for its sync.
@@ -29,6 +30,7 @@ final class ReplicaState {
   Role role;
   Assignment assignment;
   int priority;
+  @Nullable String suspendedFollowerName;
 
   /**
    * False for a witness, which votes and acknowledges, but neither proposes nor sends a snapshot.

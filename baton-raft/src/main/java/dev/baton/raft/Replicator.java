@@ -151,14 +151,15 @@ final class Replicator {
       return false;
     }
 
-    if (!isProbing && nextIndex <= log.getBaseIndex() && state.hasState) {
+    boolean sendsData = !isProbing && !name.equals(state.suspendedFollowerName);
+    if (sendsData && nextIndex <= log.getBaseIndex() && state.hasState) {
       // A witness sends none: the follower would give up its state for one that nobody may have.
       state.sendMessage(name, new Message.InstallSnapshot(log.getSnapshot()));
       nextIndex = log.getSnapshot().position().index() + 1;
       sinceSend.restart();
     }
     boolean isDeferred = isSendDeferred();
-    if (!isProbing && !isDeferred) {
+    if (sendsData && !isDeferred) {
       sendEntries(readRound);
     }
     // A witness is probed until it reports its state.

@@ -3,6 +3,7 @@ package dev.baton.replica;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.raft.LineagePosition;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,12 @@ public interface Replica extends ReplicatedLog {
    * witness.
    */
   boolean isFollowerCurrent(String nodeName);
+
+  /**
+   * Names the servers that need their links for something else. While this replica leads, it sends
+   * no entries to one of them that lags, as long as the other followers are current.
+   */
+  void setCongestedPeers(Set<String> nodeNames);
 
   /** Ends this replica's leadership, and asks {@code nodeName} to campaign at once. */
   void transferLeadership(String nodeName);

@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -201,6 +202,11 @@ final class SupervisedReplica implements Replica, StateProgress {
   @Override
   public boolean isFollowerCurrent(String nodeName) {
     return testNode(node -> node.isFollowerCurrent(nodeName));
+  }
+
+  @Override
+  public void setCongestedPeers(Set<String> nodeNames) {
+    runOnNode(node -> node.setCongestedPeers(nodeNames));
   }
 
   @Override

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,28 @@ class SlowFollowerTest extends ClusterTestBase {
     } finally {
       applyResumed.countDown();
     }
+    cluster.assertNoLoss(slowFollower.name);
+  }
+
+  @Test
+  void withholdsEntriesFromCongestedFollowerUntilTheOtherFails() {
+    cluster.assertNoLossOnAnyNode();
+    leader.replica.setCongestedPeers(Set.of(slowFollower.name));
+    cluster.network.isolateNode(slowFollower.name);
+    List<Long> values = List.copyOf(slowFollower.getLocalValues());
+    cluster.commitValues(10);
+    // Exceeds the lag up to which a reachable follower counts as current.
+    awaitCondition()
+        .during(Duration.ofSeconds(2))
+        .until(() -> !leader.replica.isFollowerCurrent(slowFollower.name));
+
+    cluster.network.reconnectNode(slowFollower.name);
+    awaitCondition()
+        .during(Duration.ofSeconds(1))
+        .untilAsserted(() -> assertThat(slowFollower.getLocalValues()).isEqualTo(values));
+
+    cluster.crashNode(otherName);
+    cluster.commitValues(10);
     cluster.assertNoLoss(slowFollower.name);
   }
 

@@ -70,6 +70,7 @@ public final class RaftNode {
   private volatile boolean isLeading;
   private volatile long overdueIndex;
   private volatile long currentFollowerIndex;
+  private volatile Set<String> congestedNames = Set.of();
 
   /**
    * Creates a node that has not started.
@@ -197,6 +198,26 @@ public final class RaftNode {
                         && follower.isActive()
                         && follower.hasState()
                         && follower.matchIndex() >= currentFollowerIndex);
+  }
+
+  /** See {@link dev.baton.replica.Replica#setCongestedPeers}. */
+  public void setCongestedPeers(Set<String> nodeNames) {
+    congestedNames = nodeNames;
+  }
+
+  /** Returns a congested follower that lags while all others are current. */
+  private @Nullable String findDispensableFollower(ReplicaStatus current) {
+    if (congestedNames.isEmpty() || current.followers().size() < 2) {
+      return null;
+    }
+    List<String> laggingNames =
+        current.followers().stream()
+            .map(ReplicaStatus.FollowerStatus::name)
+            .filter(name -> !isFollowerCurrent(name))
+            .toList();
+    return laggingNames.size() == 1 && congestedNames.contains(laggingNames.getFirst())
+        ? laggingNames.getFirst()
+        : null;
   }
 
   /** See {@link dev.baton.replica.Replica#differsFromAssignment}. */
@@ -383,6 +404,7 @@ public final class RaftNode {
       var _ = loop.awaitWrites().thenRun(() -> join.complete(null));
     }
     currentFollowerIndex = Math.max(1, earlierCommitIndex.exchangeIndex(current.commitIndex()));
+    replica.setSuspendedFollower(findDispensableFollower(current));
     if (current.leaderName() == null) {
       // Entries that only a failed leader holds may never arrive.
       leaderCommitIndex = current.hasJoined() ? current.commitIndex() : 0;

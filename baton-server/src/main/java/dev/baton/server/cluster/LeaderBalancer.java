@@ -12,7 +12,6 @@ import dev.baton.server.shard.ShardHost;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,9 +57,12 @@ public final class LeaderBalancer {
             .map(ShardHost::getIndex)
             .toList();
     var cluster = new ClusterSnapshot(placement.get(), this::getStatus);
-    LeaderLimit previousLimit = decision.leaderLimit();
+    NodeStatus previous = decision.statusFields();
     decision = policy.decide(cluster, leaderShards, System.nanoTime());
-    logLimitChange(previousLimit, decision.leaderLimit());
+    logLimitChange(previous, decision.statusFields());
+    localShards
+        .getHosts()
+        .forEach(host -> host.getReplica().setCongestedPeers(decision.congestedPeers()));
     if (logger.isTraceEnabled()) {
       logger.trace(
           "leader_count={} load={}",
@@ -74,7 +76,7 @@ public final class LeaderBalancer {
 
   /** Adds what the other servers must know of the last decision. It is thread-safe. */
   public NodeStatus.Builder addDecision(NodeStatus.Builder status) {
-    return decision.addToStatus(status);
+    return status.mergeFrom(decision.statusFields());
   }
 
   private NodeStatus getStatus(String name) {
@@ -82,17 +84,18 @@ public final class LeaderBalancer {
     return name.equals(nodeName) ? status.toBuilder().setLoad(localLoad.get()).build() : status;
   }
 
-  private static void logLimitChange(
-      @Nullable LeaderLimit previous, @Nullable LeaderLimit current) {
-    if (current == null) {
-      if (previous != null) {
+  private static void logLimitChange(NodeStatus previous, NodeStatus current) {
+    LeaderLimit limit = current.getLeaderLimit();
+    if (!current.hasLeaderLimit()) {
+      if (previous.hasLeaderLimit()) {
         logger.info("This server can lead its share of the shards again");
       }
-    } else if (previous == null || current.getMaxLeaderCount() < previous.getMaxLeaderCount()) {
+    } else if (!previous.hasLeaderLimit()
+        || limit.getMaxLeaderCount() < previous.getLeaderLimit().getMaxLeaderCount()) {
       logger.warn(
           "This server limits itself to leader_count={}, because {}",
-          current.getMaxLeaderCount(),
-          current.getCause());
+          limit.getMaxLeaderCount(),
+          limit.getCause());
     }
   }
 

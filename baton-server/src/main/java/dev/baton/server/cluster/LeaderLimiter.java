@@ -51,6 +51,7 @@ final class LeaderLimiter {
   private Bottleneck.@Nullable Kind failedKind;
   private boolean hasRisen;
   private boolean isSoft;
+  private boolean areLinksSlow;
   private int lastLeaderCount;
   private double evidenceNanos;
   private long updatedAtNanos;
@@ -79,6 +80,11 @@ final class LeaderLimiter {
             .build();
   }
 
+  /** Turns true before the limit drops, because a congested link soon delays the statuses too. */
+  boolean areLinksSlow() {
+    return areLinksSlow;
+  }
+
   /** Returns the reason for the limit, or null if there is no limit. */
   @Nullable Bottleneck findBottleneck() {
     return bottleneck;
@@ -102,6 +108,8 @@ final class LeaderLimiter {
     }
     Bottleneck found =
         leaderCount == 0 ? null : Bottleneck.findBottleneck(server, peers).orElse(null);
+    Bottleneck latest = found == null && !isSoft ? bottleneck : found;
+    areLinksSlow = latest != null && latest.kind() == Bottleneck.Kind.LINKS;
     double weight = found == null ? -EVIDENCE_DECAY_RATE : found.weight();
     evidenceNanos = Math.clamp(evidenceNanos + weight * elapsedNanos, 0, (double) EVIDENCE_NANOS);
     if (found != null

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import dev.baton.protocol.LeaderLimit;
 import dev.baton.protocol.NodeStatus;
@@ -27,20 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class PlacementPolicy {
   record Handover(int shard, String successorName) {}
 
-  /** The handovers to start now, and fields of the server's next status. */
-  record Decision(
-      List<Handover> handovers,
-      @Nullable LeaderLimit leaderLimit,
-      List<Integer> requestedShards,
-      int shardMicrocores) {
-    static final Decision NONE = new Decision(List.of(), null, List.of(), 0);
-
-    NodeStatus.Builder addToStatus(NodeStatus.Builder status) {
-      if (leaderLimit != null) {
-        status.setLeaderLimit(leaderLimit);
-      }
-      return status.addAllRequestedShards(requestedShards).setShardMicrocores(shardMicrocores);
-    }
+  /**
+   * @param handovers those to start now
+   * @param congestedPeers see {@link dev.baton.replica.Replica#setCongestedPeers}
+   * @param statusFields the part of the server's next status that the other policies need
+   */
+  record Decision(List<Handover> handovers, Set<String> congestedPeers, NodeStatus statusFields) {
+    static final Decision NONE = new Decision(List.of(), Set.of(), NodeStatus.getDefaultInstance());
   }
 
   /** The server must hand over {@code shardCount} shards now, to servers that pass the filter. */
@@ -105,15 +99,26 @@ final class PlacementPolicy {
     limiter.updateLimit(self, cluster.listPeers(self), nowNanos);
     List<Integer> shards = updatePendingHandovers(cluster, leaderShards, nowNanos);
     Eviction eviction = findEviction(cluster, self, shards.size(), nowNanos);
-    return new Decision(
+    List<Handover> handovers =
         eviction == null
             ? grantRequests(cluster, self, shards, nowNanos)
-            : evictShards(cluster, self, shards, eviction, nowNanos),
-        limiter.findLimit(),
-        eviction == null
-            ? requester.selectShards(cluster, self, this::getHistory, nowNanos)
-            : List.of(),
-        costEstimator.updateEstimate(self, getHistory(self), nowNanos));
+            : evictShards(cluster, self, shards, eviction, nowNanos);
+    NodeStatus.Builder status =
+        NodeStatus.newBuilder()
+            .setShardMicrocores(costEstimator.updateEstimate(self, getHistory(self), nowNanos))
+            .setCongested(
+                limiter.areLinksSlow() && self.status().getCallCounters().getOpenCallCount() > 0);
+    LeaderLimit limit = limiter.findLimit();
+    if (limit != null) {
+      status.setLeaderLimit(limit);
+    }
+    if (eviction == null) {
+      status.addAllRequestedShards(
+          requester.selectShards(cluster, self, this::getHistory, nowNanos));
+    }
+    Set<String> congestedPeers =
+        Maps.filterValues(histories, history -> history.isCongested(nowNanos)).keySet();
+    return new Decision(handovers, Set.copyOf(congestedPeers), status.build());
   }
 
   /** Returns those of {@code leaderShards} for which no handover may be about to begin. */

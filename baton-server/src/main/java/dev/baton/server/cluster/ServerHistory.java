@@ -17,7 +17,13 @@ final class ServerHistory {
   private static final int MAX_FAILURE_COUNT = 4;
   private static final long FAILURE_RESET_NANOS = MINUTES.toNanos(2);
 
+  /** Outlasts nearly every call. Until then the server's replicas fall behind. */
+  private static final long MAX_CONGESTION_NANOS = SECONDS.toNanos(25);
+
   private boolean canLead;
+  private boolean hasLeaderLimit;
+  private boolean isCongested;
+  private long congestedAtNanos;
   private int failureCount;
   private int leaderCount;
   private long healthChangedAtNanos;
@@ -32,13 +38,20 @@ final class ServerHistory {
 
   void recordState(ServerState server, long nowNanos) {
     if (server.canLead() != canLead) {
-      if (canLead) {
+      // A slow link interrupts the statuses, and a server with a limit has its own backoff.
+      if (canLead && !hasLeaderLimit) {
         boolean isFirstFailure = nowNanos - healthChangedAtNanos >= FAILURE_RESET_NANOS;
         failureCount = isFirstFailure ? 1 : Math.min(failureCount + 1, MAX_FAILURE_COUNT);
       }
       canLead = !canLead;
       healthChangedAtNanos = nowNanos;
       changedAtNanos = nowNanos;
+    }
+    // Congestion interrupts the statuses, so the last one holds.
+    if (server.status().hasLoad()) {
+      hasLeaderLimit = server.status().hasLeaderLimit();
+      congestedAtNanos = isCongested ? congestedAtNanos : nowNanos;
+      isCongested = server.status().getCongested();
     }
     if (server.getLeaderCount() != leaderCount) {
       leaderCount = server.getLeaderCount();
@@ -51,6 +64,10 @@ final class ServerHistory {
               .flatMap(worker -> worker.getTaskTypesList().stream())
               .collect(Collectors.toSet());
     }
+  }
+
+  boolean isCongested(long nowNanos) {
+    return isCongested && nowNanos - congestedAtNanos < MAX_CONGESTION_NANOS;
   }
 
   /** Returns whether the server has failed repeatedly, and has not been up for long since. */

@@ -115,14 +115,16 @@ public final class ShardHost {
 
   /** Does nothing if the shard cannot be handed over yet. */
   public void startHandover(String successorName) {
-    execute(
-        () -> {
-          if (voterChange.isDone()
-              && shard.prepareHandover(() -> replica.transferLeadership(successorName))) {
-            handingOver = true;
-            logger.info("Handing over shard={} to node={}", index, successorName);
-          }
-        });
+    // Urgent, because a backlog on the thread may be the reason for the handover.
+    thread.executeUrgently(() -> runGuarded(() -> prepareHandover(successorName)));
+  }
+
+  private void prepareHandover(String successorName) {
+    if (voterChange.isDone()
+        && shard.prepareHandover(() -> replica.transferLeadership(successorName))) {
+      handingOver = true;
+      logger.info("Handing over shard={} to node={}", index, successorName);
+    }
   }
 
   /**

@@ -86,6 +86,10 @@ final class PlacementSimulation {
     return getServer(name).status;
   }
 
+  PlacementPolicy.Decision getDecision(String name) {
+    return requireNonNull(decisions.get(name));
+  }
+
   List<SimulatedServer> listServers() {
     return List.copyOf(servers.values());
   }
@@ -222,7 +226,7 @@ final class PlacementSimulation {
             * server.admittedShare;
     server.status.setLoad(
         server.runTick(costUnits * computeFollowerCores(), callsPerSecond, noise, random));
-    return requireNonNull(decisions.get(server.name)).addToStatus(server.status.clone()).build();
+    return server.status.clone().mergeFrom(getDecision(server.name).statusFields()).build();
   }
 
   private void runPolicy(String name, PlacementPolicy policy, Map<String, NodeStatus> current) {

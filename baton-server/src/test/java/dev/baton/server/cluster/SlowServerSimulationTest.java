@@ -178,6 +178,22 @@ class SlowServerSimulationTest {
   }
 
   @Test
+  void reservesCongestedLinksForResultsOfOpenCalls() {
+    PlacementSimulation cluster = startCluster(1, 24, 0.7, 1);
+    cluster.getStatus("b1").getCallCountersBuilder().setOpenCallCount(2_500);
+
+    cluster.getServer("b1").linkDelayMillis = 1_200;
+    cluster.runForSeconds(0.4);
+    assertThat(cluster.getDecision("a1").congestedPeers()).containsExactly("b1");
+    cluster.runForSeconds(10);
+    assertThat(cluster.getDecision("a1").congestedPeers()).containsExactly("b1");
+
+    cluster.getStatus("b1").clearCallCounters();
+    cluster.runForSeconds(1);
+    assertThat(cluster.getDecision("a1").congestedPeers()).isEmpty();
+  }
+
+  @Test
   void movesNothingForDelayThatAllServersShare() {
     PlacementSimulation cluster = startCluster(1, 24, 0.5, 1);
     for (Fault fault : Fault.values()) {
