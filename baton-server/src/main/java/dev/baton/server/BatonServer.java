@@ -21,6 +21,7 @@ import dev.baton.protocol.NodeStatus;
 import dev.baton.protocol.ServerLoad;
 import dev.baton.replica.Journal;
 import dev.baton.replica.JournalOptions;
+import dev.baton.server.cluster.CapacityRecorder;
 import dev.baton.server.cluster.ClusterDirectory;
 import dev.baton.server.cluster.LeaderBalancer;
 import dev.baton.server.cluster.NodeMonitor;
@@ -326,6 +327,11 @@ public final class BatonServer implements Closeable {
                         membership, client, shards, exchange::getStatus, samples::getEntryFormat)
                     ::tick,
             "move-executor", new MoveExecutor(node.name(), membership, client, shards)::tick);
+    resources
+        .register(new PeriodicTasks("capacity-recorder"))
+        .scheduleTask(
+            CapacityRecorder.TICK_INTERVAL,
+            new CapacityRecorder(membership, client, shards, exchange)::tick);
     tasks.forEach(
         (name, task) ->
             resources.register(new PeriodicTasks(name)).scheduleTask(MEMBERSHIP_INTERVAL, task));

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The statuses of all servers at one moment. Building it is linear in servers and shards. */
 final class ClusterSnapshot {
+  /** Survivors also get a lost region's clients, and fuller heaps. See journal/placement.md. */
+  static final double CLIENT_FAILOVER_FACTOR = 1.15;
+
   private final Placement placement;
   private final Map<String, ServerState> servers = new LinkedHashMap<>();
   private final int largestRegionSize;
@@ -143,6 +146,7 @@ final class ClusterSnapshot {
                     measured.stream()
                         .filter(server -> !server.region().equals(lostRegion))
                         .toList()))
+        .map(utilization -> utilization * CLIENT_FAILOVER_FACTOR)
         .max();
   }
 

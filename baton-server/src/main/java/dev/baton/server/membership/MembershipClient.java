@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
 
 /** Reads and changes the membership linearizably, through the shard that holds it. */
 public final class MembershipClient implements MembershipUpdater {
-  static final int SHARD = 0;
+  public static final int SHARD = 0;
   private static final int MAX_ATTEMPT_COUNT = 10;
   private static final Query QUERY = Query.newBuilder().setGetMembership(true).build();
 

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the next steps toward an even placement on the active members.
+ * Computes the next steps toward a placement in proportion to the active members' capacity.
  *
  * <p>Invariant: a shard's voters are in three different regions, before and after each move.
  */
@@ -116,7 +116,7 @@ public final class MovePlanner {
   private void planMoves() {
     Comparator<String> sourceOrder =
         Comparator.comparing(placement::isActive)
-            .thenComparingInt(name -> -replicaCounts.count(name));
+            .thenComparingDouble(name -> -computeLoad(replicaCounts, name, 0));
     boolean hasPlannedMove;
     do {
       hasPlannedMove =
@@ -173,7 +173,7 @@ public final class MovePlanner {
   }
 
   private boolean improvesBalance(int shard, String sourceName, String targetName) {
-    return replicaCounts.count(sourceName) > replicaCounts.count(targetName) + 1
+    return computeLoad(replicaCounts, sourceName, 0) > computeLoad(replicaCounts, targetName, 1)
         && placement.getReplicaNames(shard).stream().allMatch(isReachable);
   }
 
@@ -189,7 +189,7 @@ public final class MovePlanner {
                 .filter(name -> !usedRegions.contains(placement.getRegion(name)));
     return candidates
         .filter(isReachable)
-        .min(Comparator.comparingInt(replicaCounts::count))
+        .min(Comparator.comparingDouble(name -> computeLoad(replicaCounts, name, 1)))
         .orElse(null);
   }
 
@@ -213,26 +213,26 @@ public final class MovePlanner {
     do {
       hasShiftedLeader = false;
       for (String name : placement.listActiveNames()) {
-        int maxTargetCount = leaderCounts.count(name) - 2;
+        double sourceLoad = computeLoad(leaderCounts, name, 0);
         hasShiftedLeader |=
             activeNamesByRegion.values().stream()
-                    .anyMatch(other -> leaderCounts.count(other) <= maxTargetCount)
-                && tryShiftLeader(name, maxTargetCount, Sets.newHashSet(name));
+                    .anyMatch(other -> computeLoad(leaderCounts, other, 1) < sourceLoad)
+                && tryShiftLeader(name, sourceLoad, Sets.newHashSet(name));
       }
     } while (hasShiftedLeader);
   }
 
   /**
    * Passes one preference from {@code sourceName}, along a chain of shards if necessary, to a
-   * server that has at most {@code maxTargetCount}.
+   * server whose load then stays below {@code maxLoad}.
    */
-  private boolean tryShiftLeader(String sourceName, int maxTargetCount, Set<String> visitedNames) {
+  private boolean tryShiftLeader(String sourceName, double maxLoad, Set<String> visitedNames) {
     for (PlacementChange shift : listShifts(sourceName)) {
       String name = shift.targetName();
       if (placement.isActive(name)
           && visitedNames.add(name)
-          && (leaderCounts.count(name) <= maxTargetCount
-              || tryShiftLeader(name, maxTargetCount, visitedNames))) {
+          && (computeLoad(leaderCounts, name, 1) < maxLoad
+              || tryShiftLeader(name, maxLoad, visitedNames))) {
         List<String> oldNames = plan.getShards(shift.shard()).getReplicaNamesList();
         List<String> newNames = shift.applyTo(oldNames);
         plan.getShardsBuilder(shift.shard()).clearReplicaNames().addAllReplicaNames(newNames);
@@ -254,8 +254,8 @@ public final class MovePlanner {
                     .filter(name -> !name.equals(sourceName))
                     .map(name -> new PlacementChange(shard, sourceName, name)))
         .sorted(
-            Comparator.comparingInt(
-                    (PlacementChange shift) -> leaderCounts.count(shift.targetName()))
+            Comparator.comparingDouble(
+                    (PlacementChange shift) -> computeLoad(leaderCounts, shift.targetName(), 1))
                 .thenComparingInt(this::computeCost))
         .toList();
   }
@@ -271,6 +271,13 @@ public final class MovePlanner {
         plan.addMembers(member);
       }
     }
+  }
+
+  /**
+   * Returns the count of {@code name} after an increase by {@code extraCount}, for its capacity.
+   */
+  private double computeLoad(Multiset<String> counts, String name, int extraCount) {
+    return (double) (counts.count(name) + extraCount) / placement.getCapacityPercent(name);
   }
 
   private static void transferCount(Multiset<String> counts, String sourceName, String targetName) {

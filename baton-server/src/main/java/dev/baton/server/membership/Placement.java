@@ -49,6 +49,12 @@ public record Placement(Membership membership) {
     return requireNonNull(findMember(nodeName), nodeName).getRegion();
   }
 
+  /** Returns the weight, up to 100, by which the server gets replicas and preferred leaders. */
+  public int getCapacityPercent(String nodeName) {
+    int percent = requireNonNull(findMember(nodeName), nodeName).getCapacityPercent();
+    return percent == 0 ? 100 : percent;
+  }
+
   public boolean areLeadersEvacuated(Member member) {
     return member.getRegion().equals(membership.getEvacuatedRegion());
   }

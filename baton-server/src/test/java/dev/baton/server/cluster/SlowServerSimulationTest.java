@@ -223,7 +223,10 @@ class SlowServerSimulationTest {
   @ValueSource(ints = {1, 4})
   void predictsUtilizationAfterLossOfRegion(int serversPerRegion) {
     PlacementSimulation cluster = startCluster(serversPerRegion, 24 * serversPerRegion, 0.6, 1);
-    double predicted = cluster.takeSnapshot().computeTwoRegionUtilization().orElseThrow();
+    // The model has no clients that fail over.
+    double predicted =
+        cluster.takeSnapshot().computeTwoRegionUtilization().orElseThrow()
+            / ClusterSnapshot.CLIENT_FAILOVER_FACTOR;
     assertThat(predicted).isCloseTo(0.72, within(0.03));
 
     for (int number = 1; number <= serversPerRegion; number++) {

@@ -90,6 +90,22 @@ class MovePlannerTest {
   }
 
   @Test
+  void spreadsReplicasAndLeadersByCapacity() {
+    membership = InitialMembership.createProposal(TestNodes.createNodes(2, 2, 2), SHARD_COUNT);
+
+    setCapacityOfFirstMember(50);
+    runSteps();
+    assertThat(listReplicaCounts()).containsExactly(8, 16, 12, 12, 12, 12);
+    assertThat(listLeaderCounts().getFirst()).isEqualTo(2);
+    assertThat(moveCount).isEqualTo(4);
+
+    setCapacityOfFirstMember(100);
+    runSteps();
+    assertThat(listReplicaCounts()).containsOnly(12);
+    assertThat(listLeaderCounts()).containsOnly(4);
+  }
+
+  @Test
   void pacesTenfoldGrowth() {
     TestNodes.createNodes(10, 10, 10).forEach(node -> addNode(node.name()));
 
@@ -154,6 +170,12 @@ class MovePlannerTest {
   private void addNode(String name) {
     var node = new NodeConfig(name, name.substring(0, 1), HostAndPort.fromParts(name, 7100));
     membership = MembershipChanges.addNode(membership, node, true);
+  }
+
+  private void setCapacityOfFirstMember(int percent) {
+    Membership.Builder changed = membership.toBuilder();
+    changed.getMembersBuilder(0).setCapacityPercent(percent);
+    membership = changed.build();
   }
 
   private void removeNode(String name) {
