@@ -226,6 +226,7 @@ public final class BatonServer implements Closeable {
             () -> {
               loadMonitor.tick();
               admission.setPeerLoads(directory.listLeadingPeerLoads());
+              admission.setLinkDelayMillis(balancer.getLinkDelayMillis());
               admission.updateLoad(loadMonitor.getLoad());
             });
     logger.info(

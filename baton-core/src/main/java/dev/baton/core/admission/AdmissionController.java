@@ -36,6 +36,7 @@ public final class AdmissionController {
   private volatile @Nullable Pressure exhaustedStorage;
   private volatile Allowance allowance = Allowance.UNLIMITED;
   private volatile long httpDelayMillis;
+  private volatile long linkDelayMillis;
   private volatile List<ServerLoad> peerLoads = List.of();
 
   public Allowance getAllowance() {
@@ -67,6 +68,11 @@ public final class AdmissionController {
     peerLoads = loads;
   }
 
+  /** Sets the lag of this server's replicas if slow links cause it, and otherwise 0. */
+  public void setLinkDelayMillis(long millis) {
+    linkDelayMillis = millis;
+  }
+
   /** Sets the heap or disk that is exhausted, or null. It counts from the next update. */
   public void setExhaustedStorage(@Nullable Pressure pressure) {
     exhaustedStorage = pressure;
@@ -86,6 +92,7 @@ public final class AdmissionController {
         (isRead ? allowance : Allowance.UNLIMITED)
             .withPressure(Resource.HTTP_THREADS, httpDelayMillis)
             .withPressure(Resource.PENDING_REQUESTS, pendingBytes.get())
+            .withPressure(Resource.LINKS, linkDelayMillis)
             .withPressure(Resource.REQUEST_BODIES, bodyBacklogMillis);
     boolean isAdmitted =
         switch (workClass) {

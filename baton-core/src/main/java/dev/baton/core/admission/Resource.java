@@ -26,6 +26,8 @@ public enum Resource {
   PENDING_REQUESTS("its pending requests hold {} bytes", 64 << 20, READ, START, SIGNAL, CONTROL),
   /** HTTP/2 clients interleave their bodies, so of ever more, none would be complete in time. */
   REQUEST_BODIES("this connection has had many incomplete bodies for {} ms", 1_250, START),
+  /** Forwarded requests would fill the links that the results of open calls need. */
+  LINKS("its links to other regions are congested, and it lags by {} ms", 2_000, READ, START),
   /** Has no intermediate values, so it is reported only once it is exhausted. */
   HEAP("its heap is {}% full", 0, START),
   /** Is reported like {@link #HEAP}. */

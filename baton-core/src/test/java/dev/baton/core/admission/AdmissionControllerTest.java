@@ -59,6 +59,18 @@ final class AdmissionControllerTest {
   }
 
   @Test
+  void refusesReadsAndStartsWhileItsLinksAreCongested() {
+    controller.setLinkDelayMillis(300);
+    assertThat(offerRequests(START, 0, millis -> true)).isEqualTo(1_000);
+
+    controller.setLinkDelayMillis(2_000);
+
+    assertThat(controller.findRefusal(READ, 0, 0, nowNanos)).contains("links to other regions");
+    assertThat(offerRequests(START, 0, millis -> true)).isZero();
+    assertThat(offerRequests(SIGNAL, 0, millis -> true)).isEqualTo(1_000);
+  }
+
+  @Test
   void refusesByClassWhileHttpThreadsAreDelayed() {
     controller.updateLoad(ServerLoad.newBuilder().setHttp(createDelay(800)).build());
 

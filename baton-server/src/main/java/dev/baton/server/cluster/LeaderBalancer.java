@@ -79,6 +79,14 @@ public final class LeaderBalancer {
     return status.mergeFrom(decision.statusFields());
   }
 
+  /** Returns the lag of this server's replicas if slow links cause it, and otherwise 0. */
+  public long getLinkDelayMillis() {
+    ServerLoad load = localLoad.get();
+    return decision.areLinksSlow()
+        ? Math.max(load.getCommits().getStandingMillis(), load.getReplication().getStandingMillis())
+        : 0;
+  }
+
   private NodeStatus getStatus(String name) {
     NodeStatus status = exchange.getStatus(name);
     return name.equals(nodeName) ? status.toBuilder().setLoad(localLoad.get()).build() : status;

@@ -33,8 +33,13 @@ final class PlacementPolicy {
    * @param congestedPeers see {@link dev.baton.replica.Replica#setCongestedPeers}
    * @param statusFields the part of the server's next status that the other policies need
    */
-  record Decision(List<Handover> handovers, Set<String> congestedPeers, NodeStatus statusFields) {
-    static final Decision NONE = new Decision(List.of(), Set.of(), NodeStatus.getDefaultInstance());
+  record Decision(
+      List<Handover> handovers,
+      boolean areLinksSlow,
+      Set<String> congestedPeers,
+      NodeStatus statusFields) {
+    static final Decision NONE =
+        new Decision(List.of(), false, Set.of(), NodeStatus.getDefaultInstance());
   }
 
   /** The server must hand over {@code shardCount} shards now, to servers that pass the filter. */
@@ -118,7 +123,8 @@ final class PlacementPolicy {
     }
     Set<String> congestedPeers =
         Maps.filterValues(histories, history -> history.isCongested(nowNanos)).keySet();
-    return new Decision(handovers, Set.copyOf(congestedPeers), status.build());
+    return new Decision(
+        handovers, limiter.areLinksSlow(), Set.copyOf(congestedPeers), status.build());
   }
 
   /** Returns those of {@code leaderShards} for which no handover may be about to begin. */
