@@ -1,5 +1,7 @@
 # Leader balancing and drain
 
+[Placement](placement.md) has replaced the planner, the hold-down and the ramp of this file. The preferred leaders, the rules for providers and the drain remain.
+
 ## Problem
 
 A leader's server sends all of its shard's calls, so leaders must be spread evenly. Elections do not do that: in the first three-process run,
