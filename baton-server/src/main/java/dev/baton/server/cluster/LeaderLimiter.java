@@ -26,6 +26,8 @@ final class LeaderLimiter {
   /** For this long after a change of the leader count, task loads and backlogs explain a delay. */
   private static final long SETTLING_NANOS = SECONDS.toNanos(2);
 
+  private static final long INHERITANCE_NANOS = SECONDS.toNanos(5);
+
   private static final int MAX_PROMPT_EXCESS_MILLIS = 100;
   private static final long FIRST_RISE_DELAY_NANOS = SECONDS.toNanos(2);
   private static final long RISE_INTERVAL_NANOS = MILLISECONDS.toNanos(600);
@@ -56,12 +58,14 @@ final class LeaderLimiter {
   private double evidenceNanos;
   private long updatedAtNanos;
   private long settledAtNanos;
+  private long inheritedUntilNanos;
   private long nextRiseNanos;
   private long relapseDeadlineNanos;
 
   LeaderLimiter(long nowNanos) {
     updatedAtNanos = nowNanos;
     settledAtNanos = nowNanos;
+    inheritedUntilNanos = nowNanos;
     relapseDeadlineNanos = nowNanos;
   }
 
@@ -76,7 +80,7 @@ final class LeaderLimiter {
         : LeaderLimit.newBuilder()
             .setMaxLeaderCount(limit)
             .setCause(bottleneck.cause())
-            .setSoft(isSoft)
+            .setSoft(isSoft).setDueToQueue(bottleneck.kind().isQueue())
             .build();
   }
 
@@ -99,6 +103,9 @@ final class LeaderLimiter {
       if (leaderCount > lastLeaderCount && isSoft) {
         limit = Math.max(limit, leaderCount);
       }
+      if (leaderCount > lastLeaderCount && peers.stream().anyMatch(LeaderLimiter::hasQueueLimit)) {
+        inheritedUntilNanos = nowNanos + INHERITANCE_NANOS;
+      }
       // After a relapse the limit is just below the capacity, so the backlog shrinks slowly.
       boolean isBacklogExpected =
           bottleneck != null && relapseCount > 0 && leaderCount < lastLeaderCount;
@@ -108,6 +115,11 @@ final class LeaderLimiter {
     }
     Bottleneck found =
         leaderCount == 0 ? null : Bottleneck.findBottleneck(server, peers).orElse(null);
+    // A delay that has come with a slow server's shards would follow them to the next server too.
+    if (found != null && found.kind().isQueue() && nowNanos - inheritedUntilNanos < 0) {
+      inheritedUntilNanos = nowNanos + INHERITANCE_NANOS;
+      found = null;
+    }
     Bottleneck latest = found == null && !isSoft ? bottleneck : found;
     areLinksSlow = latest != null && latest.kind() == Bottleneck.Kind.LINKS;
     double weight = found == null ? -EVIDENCE_DECAY_RATE : found.weight();
@@ -127,6 +139,10 @@ final class LeaderLimiter {
         raiseLimit(bottleneck, server, peers, nowNanos);
       }
     }
+  }
+
+  private static boolean hasQueueLimit(ServerState server) {
+    return server.status().getLeaderLimit().getDueToQueue();
   }
 
   private void lowerLimit(Bottleneck found, int leaderCount, long nowNanos) {
@@ -174,7 +190,7 @@ final class LeaderLimiter {
     if (relapseCount == 0) {
       return RISE_INTERVAL_NANOS;
     }
-    boolean reachesFailedCount = limit < failedCount && limit + stepSize >= failedCount;
+    boolean reachesFailedCount = limit == 0 || (limit < failedCount && limit + stepSize >= failedCount);
     return reachesFailedCount
         ? Math.min(MAX_BACKOFF_NANOS, CAUTIOUS_RISE_INTERVAL_NANOS << Math.min(relapseCount, 10))
         : CAUTIOUS_RISE_INTERVAL_NANOS;

@@ -49,6 +49,19 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void countsRefusedHandoverOnce() {
+    cluster.refusesHandovers = true;
+    failServerInFavorOfRegionA("c1");
+    cluster.runForSeconds(0.8);
+
+    cluster.refusesHandovers = false;
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.listLeaderCounts()).containsExactly(12, 12);
+    assertThat(cluster.getHandoverCount()).isEqualTo(4);
+  }
+
+  @Test
   void movesNothingAfterEvenElectionsWhileStatusesAreStale() {
     cluster.load = 0.7;
     cluster.runForSeconds(30);

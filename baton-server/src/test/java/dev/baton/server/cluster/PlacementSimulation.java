@@ -42,6 +42,10 @@ final class PlacementSimulation {
   double load = 0.01;
 
   double noise;
+
+  /** A shard refuses a handover until the former leader's send lease has expired. */
+  boolean refusesHandovers;
+
   Placement placement;
 
   private final Random random;
@@ -242,6 +246,9 @@ final class PlacementSimulation {
     long durationMillis =
         (long) HANDOVER_MILLIS + getStatus(name).getLoad().getCommits().getStandingMillis();
     for (PlacementPolicy.Handover handover : decision.handovers()) {
+      if (refusesHandovers) {
+        continue;
+      }
       handoverCount++;
       transfers.put(
           handover.shard(),

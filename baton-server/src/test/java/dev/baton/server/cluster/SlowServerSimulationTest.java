@@ -177,6 +177,25 @@ class SlowServerSimulationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 21})
+  void passesDelayThatFollowsItsShardOnLessAndLessOften(int shard) {
+    PlacementSimulation cluster = startCluster(1, 24, 0.5, 1);
+
+    for (int tick = 0; tick < 18_000; tick++) {
+      for (SimulatedServer server : cluster.listServers()) {
+        server.workerDelayMillis = cluster.listShards(server.name).contains(shard) ? 1_200 : 0;
+      }
+      cluster.runForSeconds(0.1);
+      if (tick == 12_000) {
+        cluster.resetCounters();
+      }
+    }
+
+    // In the last 10 minutes, the preferred leader gets its shards and gives them away at most once.
+    assertThat(cluster.getHandoverCount()).isLessThanOrEqualTo(16);
+  }
+
   @Test
   void reservesCongestedLinksForResultsOfOpenCalls() {
     PlacementSimulation cluster = startCluster(1, 24, 0.7, 1);
