@@ -80,7 +80,8 @@ final class LeaderLimiter {
         : LeaderLimit.newBuilder()
             .setMaxLeaderCount(limit)
             .setCause(bottleneck.cause())
-            .setSoft(isSoft).setDueToQueue(bottleneck.kind().isQueue())
+            .setSoft(isSoft)
+            .setDueToQueue(bottleneck.kind().isQueue())
             .build();
   }
 
@@ -190,7 +191,8 @@ final class LeaderLimiter {
     if (relapseCount == 0) {
       return RISE_INTERVAL_NANOS;
     }
-    boolean reachesFailedCount = limit == 0 || (limit < failedCount && limit + stepSize >= failedCount);
+    boolean reachesFailedCount =
+        limit == 0 || (limit < failedCount && limit + stepSize >= failedCount);
     return reachesFailedCount
         ? Math.min(MAX_BACKOFF_NANOS, CAUTIOUS_RISE_INTERVAL_NANOS << Math.min(relapseCount, 10))
         : CAUTIOUS_RISE_INTERVAL_NANOS;

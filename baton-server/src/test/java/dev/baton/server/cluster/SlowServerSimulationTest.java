@@ -192,7 +192,8 @@ class SlowServerSimulationTest {
       }
     }
 
-    // In the last 10 minutes, the preferred leader gets its shards and gives them away at most once.
+    // In the last 10 minutes, the preferred leader gets its shards and gives them away at most
+    // once.
     assertThat(cluster.getHandoverCount()).isLessThanOrEqualTo(16);
   }
 
