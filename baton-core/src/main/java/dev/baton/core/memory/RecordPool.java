@@ -1,12 +1,10 @@
 package dev.baton.core.memory;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static java.util.Objects.requireNonNull;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Records of one size, addressed by number. They are ranges of pages, which hold no reference, so
@@ -24,7 +22,7 @@ public final class RecordPool {
   private final IntList freeNumbers = new IntList();
   private final int recordBytes;
   private final int pageShift;
-  private byte[] @Nullable [] pages = new byte[0][];
+  private byte[][] pages = {};
   private int lastNumber;
 
   /** A page holds at least one record, and otherwise does not exceed {@code maxPageBytes}. */
@@ -64,13 +62,10 @@ public final class RecordPool {
 
   public void releaseRecord(int number) {
     freeNumbers.add(number);
-    if (pageShift == 0) {
-      pages[number] = null;
-    }
   }
 
   public byte[] getPage(int number) {
-    return requireNonNull(pages[number >>> pageShift]);
+    return pages[number >>> pageShift];
   }
 
   public int getOffset(int number) {

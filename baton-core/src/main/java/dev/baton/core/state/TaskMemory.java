@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskMemory {
   final RecordPool tasks;
-  final BlobPool blobs;
+  final BlobPool blobs = new BlobPool();
 
   /** Valid until the next record is encoded or loaded. */
   final WireWriter scratch = new WireWriter();
@@ -33,13 +33,12 @@ final class TaskMemory {
 
   private TaskMemory(int maxPageBytes) {
     tasks = new RecordPool(TaskRecord.SIZE_BYTES, maxPageBytes);
-    blobs = new BlobPool(maxPageBytes);
+
     addGroup(GroupRecord.getDefaultInstance());
   }
 
-  /** Small pages bound the cost of an idle shard to about 100 KB. */
   static TaskMemory createForShard() {
-    return new TaskMemory(16 << 10);
+    return new TaskMemory(64 << 10);
   }
 
   static TaskMemory createForOneTask() {

@@ -6,17 +6,15 @@ import com.google.common.primitives.Bytes;
 import dev.baton.protocol.wire.Slice;
 import java.util.Arrays;
 import java.util.Random;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 final class BlobPoolTest {
   private static final int BLOB_COUNT = 50;
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1_024})
-  void keepsEveryBlobThroughRandomChangesOfTheOthers(int maxPageBytes) {
+  @Test
+  void keepsEveryBlobThroughRandomChangesOfTheOthers() {
     var random = new Random(1);
-    var pool = new BlobPool(maxPageBytes);
+    var pool = new BlobPool();
     int[] addresses = new int[BLOB_COUNT];
     byte[][] expected = new byte[BLOB_COUNT][0];
 
@@ -28,7 +26,7 @@ final class BlobPoolTest {
       int offset = random.nextBoolean() ? 0 : random.nextInt(bytes.length + 1);
       byte[] suffix;
       if (random.nextBoolean()) {
-        suffix = new byte[random.nextInt(1 << random.nextInt(13))];
+        suffix = new byte[random.nextInt(1 << random.nextInt(18))];
         random.nextBytes(suffix);
         addresses[blob] = pool.putSuffix(addresses[blob], offset, Slice.wrapArray(suffix));
       } else {

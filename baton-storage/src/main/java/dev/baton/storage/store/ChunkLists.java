@@ -43,7 +43,7 @@ final class ChunkLists {
   private final Long2IntOpenHashMap addressesByInstance = new Long2IntOpenHashMap();
 
   private final LongArrayList unsavedInstances = new LongArrayList();
-  private final BlobPool lists = new BlobPool(16 << 10);
+  private final BlobPool lists = new BlobPool();
   private final Database database;
 
   ChunkLists(Database database) {
