@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests how a leader releases waiting calls and due timers while its server is busy. */
 class BacklogPacingTest extends ShardFixture {
@@ -81,6 +83,46 @@ class BacklogPacingTest extends ShardFixture {
 
     assertThat(committedEntries.stream().flatMap(entry -> entry.getCommandsList().stream()))
         .noneMatch(command -> command.hasGrantPermit() || command.hasReportAttempt());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 0", "6000, 30"})
+  void catchesUpWithNewCallsInANewTermUnderAnyPressure(int outageMillis, int drainSeconds) {
+    int tickCount = (outageMillis + 1_000 * drainSeconds + 500) / 50;
+    int callsPerTick = 10;
+    for (int index = 0; index < tickCount * callsPerTick; index++) {
+      startTask("task-" + index);
+    }
+    takeOver();
+    allowance = OVERLOADED;
+
+    for (int tick = 0; tick < tickCount; tick++) {
+      gateway.hasCapacity = tick * 50 >= outageMillis;
+      for (int index = tick * callsPerTick; index < (tick + 1) * callsPerTick; index++) {
+        submitUpdate(buildUpdate("task-" + index, 0, buildEffect(PLAIN)));
+      }
+      runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(gateway.calls).hasSize(tickCount * callsPerTick);
+  }
+
+  @Test
+  void drainsEveryBacklogWithinAMinuteUnderAnyPressure() {
+    createCallBacklog();
+    allowance = Allowance.UNLIMITED;
+    gateway.hasCapacity = false;
+    for (int index = 0; index < 3 * BACKLOG_COUNT; index++) {
+      startTask("sleeper-" + index);
+      scheduleStep("sleeper-" + index, 0, buildSleep(ONE_SECOND));
+    }
+
+    allowance = OVERLOADED;
+    gateway.hasCapacity = true;
+    runSeconds(63);
+
+    assertThat(gateway.calls).hasSize(BACKLOG_COUNT);
+    assertThat(countFiredTimers()).isGreaterThanOrEqualTo(3 * BACKLOG_COUNT);
   }
 
   @Test
@@ -176,6 +218,7 @@ class BacklogPacingTest extends ShardFixture {
     IntStream.range(0, BACKLOG_COUNT)
         .mapToObj(index -> "task-" + (BACKLOG_COUNT - 1 - index))
         .forEach(taskId -> scheduleStep(taskId, 0, buildCall(taskId, PLAIN)));
+    runSeconds(5);
     gateway.hasCapacity = true;
   }
 

@@ -10,12 +10,19 @@ import java.time.Duration;
  * cluster has carried before, and then follows the last second's rate times the growth factor. A
  * backlog that something else limits therefore saves up no rate. Not thread-safe. See
  * journal/backlog-pacing.md.
+ *
+ * <p>Invariant: under any pressure, the rate covers the stream's new work and drains the backlog
+ * within {@link #MAX_DRAIN_SECONDS}.
  */
 public final class BacklogPacer {
   /** The part of the usual rate that a pressure just above the target leaves. */
   private static final double RESERVED_USUAL_FRACTION = 0.5;
 
-  /** Ensures progress under any pressure. */
+  private static final double MAX_DRAIN_SECONDS = 60;
+
+  /** Drains a short backlog sooner, and covers the lag of the measured arrival rate. */
+  private static final double ARRIVAL_RATE_MARGIN = 1.1;
+
   private static final double MIN_RATE_PER_SECOND = 10;
 
   /** Times the growth factor, the first rate of a stream without a usual one. */
@@ -23,13 +30,19 @@ public final class BacklogPacer {
 
   private static final double BURST_SECONDS = 0.2;
 
+  /** An overloaded thread ticks rarely, and loses no tokens up to this interval. */
+  private static final double MAX_TICK_SECONDS = 1;
+
   private final DecayingRate recentRate = new DecayingRate(Duration.ofSeconds(1));
+
+  private final DecayingRate arrivalRate = new DecayingRate(Duration.ofMillis(500));
 
   /** Runs on {@link #unpacedNanos}, so that an outage does not lower it. */
   private final DecayingRate usualRate = new DecayingRate(Duration.ofSeconds(10));
 
   private long unpacedNanos;
   private long updatedAtNanos;
+  private int peakBacklogCount;
   private boolean isPacing;
   private boolean isUnlimited;
   private double externalUsualRatePerSecond;
@@ -48,7 +61,7 @@ public final class BacklogPacer {
     isPacing = hasBacklog;
     isUnlimited = allowance.equals(Allowance.UNLIMITED);
     double ratePerSecond = computeRatePerSecond(allowance);
-    burstCount = ratePerSecond * BURST_SECONDS;
+    burstCount = ratePerSecond * Math.clamp(elapsedNanos / 1e9, BURST_SECONDS, MAX_TICK_SECONDS);
     tokenCount = Math.min(burstCount, tokenCount + ratePerSecond * elapsedNanos / 1e9);
   }
 
@@ -59,6 +72,16 @@ public final class BacklogPacer {
 
   private boolean isPacing() {
     return isPacing && !isUnlimited;
+  }
+
+  /** Sets the current size of the backlog, of which 0 ends it. */
+  public void setBacklogCount(int count) {
+    peakBacklogCount = count == 0 ? 0 : Math.max(peakBacklogCount, count);
+  }
+
+  /** Counts new work of the stream, whether it is released at once or joins the backlog. */
+  public void recordArrival() {
+    arrivalRate.recordEvent(updatedAtNanos);
   }
 
   public boolean canRelease() {
@@ -85,7 +108,7 @@ public final class BacklogPacer {
     externalUsualRatePerSecond = ratePerSecond;
   }
 
-  public double getUsualRatePerSecond() {
+  private double getUsualRatePerSecond() {
     return Math.max(externalUsualRatePerSecond, usualRate.getRatePerSecond(unpacedNanos));
   }
 
@@ -99,6 +122,9 @@ public final class BacklogPacer {
             usualFraction * getUsualRatePerSecond(),
             allowance.getGrowthFactor(BACKLOG) * INITIAL_RATE_PER_SECOND);
     double surgeRate = growthFactor * recentRate.getRatePerSecond(updatedAtNanos);
-    return Math.max(MIN_RATE_PER_SECOND, Math.max(baseRate, surgeRate));
+    double guaranteedRate =
+        ARRIVAL_RATE_MARGIN * arrivalRate.getRatePerSecond(updatedAtNanos)
+            + Math.max(MIN_RATE_PER_SECOND, peakBacklogCount / MAX_DRAIN_SECONDS);
+    return Math.max(guaranteedRate, Math.max(baseRate, surgeRate));
   }
 }

@@ -7,6 +7,7 @@ import dev.baton.core.admission.BacklogPacer;
 import dev.baton.core.leader.WaitingCalls.Action;
 import dev.baton.core.leader.WaitingCalls.Ticket;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,8 @@ final class ProviderQueues {
   /** A shorter queue is ordinary work, such as retries and the unsent calls of a handover. */
   private static final int MIN_BACKLOG_COUNT = 64;
 
-  private static final double MIN_BACKLOG_SECONDS = 0.5;
+  /** So are the calls that a pause, a takeover or new connections have delayed. */
+  private static final long MIN_BACKLOG_MEAN_AGE_MILLIS = 2_000;
 
   final BacklogPacer pacer;
 
@@ -23,6 +25,7 @@ final class ProviderQueues {
   boolean isSaturated;
 
   private final Map<Action, TicketQueue> queues = new EnumMap<>(Action.class);
+  private final List<TicketQueue> callQueues;
   private boolean hasBacklog;
 
   ProviderQueues(long nowNanos) {
@@ -30,6 +33,8 @@ final class ProviderQueues {
     for (Action action : Action.values()) {
       queues.put(action, new TicketQueue(action));
     }
+    callQueues =
+        List.of(getQueue(Action.SEND), getQueue(Action.RESEND), getQueue(Action.QUERY_OR_RESEND));
   }
 
   TicketQueue getQueue(Action action) {
@@ -48,17 +53,19 @@ final class ProviderQueues {
    * A backlog lasts until its queues are empty. Status queries have their own limit. Resends count
    * only with {@code pacesResends}.
    */
-  void updatePacer(Allowance allowance, boolean pacesResends, long nowNanos) {
-    int ticketCount = getQueue(Action.SEND).getTicketCount();
-    if (pacesResends) {
-      ticketCount +=
-          getQueue(Action.RESEND).getTicketCount()
-              + getQueue(Action.QUERY_OR_RESEND).getTicketCount();
+  void updatePacer(Allowance allowance, boolean pacesResends, long nowMillis, long nowNanos) {
+    int ticketCount = 0;
+    long ageSumMillis = 0;
+    for (TicketQueue queue : pacesResends ? callQueues : callQueues.subList(0, 1)) {
+      ticketCount += queue.getTicketCount();
+      ageSumMillis += queue.computeAgeSumMillis(nowMillis);
     }
     hasBacklog =
         hasBacklog
             ? ticketCount > 0
-            : ticketCount > MIN_BACKLOG_COUNT + MIN_BACKLOG_SECONDS * pacer.getUsualRatePerSecond();
+            : ticketCount > MIN_BACKLOG_COUNT
+                && ageSumMillis > MIN_BACKLOG_MEAN_AGE_MILLIS * ticketCount;
+    pacer.setBacklogCount(ticketCount);
     pacer.updateLimit(allowance, hasBacklog, nowNanos);
   }
 }

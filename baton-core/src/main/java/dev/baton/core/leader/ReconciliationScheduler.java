@@ -117,6 +117,7 @@ final class ReconciliationScheduler {
   EffectGateway.@Nullable Reservation tryReserveNewCall(
       Task task, ProviderRequest request, int stepOffset) {
     ProviderQueues queues = waitingCalls.getQueues(request.getProvider());
+    queues.pacer.recordArrival();
     if (queues.findFirstTicket(Action.SEND) != null) {
       long rank =
           WaitingCalls.computeSendRank(
@@ -177,7 +178,8 @@ final class ReconciliationScheduler {
     boolean pacesResends = inheritedCalls.isTakeoverOver(nowNanos);
     for (Map.Entry<String, ProviderQueues> entry : waitingCalls.getQueuesByProvider().entrySet()) {
       ProviderQueues queues = entry.getValue();
-      queues.updatePacer(context.getAllowance(), pacesResends, nowNanos);
+      queues.updatePacer(
+          context.getAllowance(), pacesResends, context.clock().getMillis(), nowNanos);
       boolean wasSaturated = queues.isSaturated;
       if (isQueryRoundDue) {
         queues.isSaturated = false;

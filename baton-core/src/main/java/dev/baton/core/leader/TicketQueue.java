@@ -47,6 +47,7 @@ final class TicketQueue {
   private final Multiset<String> taskCountsByType = HashMultiset.create();
   private long lastRank;
   private int ticketCount;
+  private long scheduledAtSumMillis;
 
   TicketQueue(WaitingCalls.Action action) {
     this.action = action;
@@ -66,6 +67,7 @@ final class TicketQueue {
     }
     task.tickets.add(ticket);
     ticketCount++;
+    scheduledAtSumMillis += ticket.scheduledAtMillis;
     lastRank = Math.max(lastRank, ticket.sortKey);
     if (ticket.sortKey < task.rank
         && (action != WaitingCalls.Action.SEND || task.servedCount == 0)) {
@@ -78,6 +80,7 @@ final class TicketQueue {
     boolean wasFirst = task.tickets.first().equals(ticket);
     task.tickets.remove(ticket);
     ticketCount--;
+    scheduledAtSumMillis -= ticket.scheduledAtMillis;
     if (task.tickets.isEmpty()) {
       taskCountsByType.remove(task.taskType);
       tasksByInstance.remove(task.taskInstance);
@@ -102,6 +105,10 @@ final class TicketQueue {
 
   int getTicketCount() {
     return ticketCount;
+  }
+
+  long computeAgeSumMillis(long nowMillis) {
+    return nowMillis * ticketCount - scheduledAtSumMillis;
   }
 
   int countTasks(String taskType) {

@@ -36,6 +36,9 @@ final class TimerScheduler {
   /** Held timers stay due, so each scan visits all of them. */
   private static final long HELD_TIMER_SCAN_INTERVAL_MILLIS = 100;
 
+  /** Counting the due timers visits all of them. */
+  private static final long BACKLOG_COUNT_INTERVAL_MILLIS = 1_000;
+
   private final Set<OpenStep> proposedSteps = new HashSet<>();
 
   /** The tasks whose timeout is proposed and not applied yet. */
@@ -47,6 +50,7 @@ final class TimerScheduler {
   private final PunctualTimerBudget punctualBudget;
   private final BacklogPacer pacer;
   private long nextExpiryNanos;
+  private long nextCountMillis = Long.MIN_VALUE;
   private long nextScanMillis = Long.MIN_VALUE;
 
   /** An expiry scans the store, which lacks the changes of an earlier one in the same entry. */
@@ -79,10 +83,17 @@ final class TimerScheduler {
     pacer.updateLimit(context.getAllowance(), /* hasBacklog= */ true, context.getNanos());
     SequencedCollection<Timer> dueTimers = context.state().getTimers().listDueTimers(nowMillis);
     if (dueTimers.isEmpty()) {
+      pacer.setBacklogCount(0);
       return;
     }
     List<Timer> punctualTimers = selectPunctualTimers(dueTimers, nowMillis);
     boolean hasBacklog = !proposeBacklog(dueTimers, punctualTimers, nowMillis);
+    if (!hasBacklog) {
+      pacer.setBacklogCount(0);
+    } else if (nowMillis >= nextCountMillis) {
+      nextCountMillis = nowMillis + BACKLOG_COUNT_INTERVAL_MILLIS;
+      pacer.setBacklogCount(dueTimers.size());
+    }
     for (Timer timer : punctualTimers) {
       if (!(hasBacklog && hasEarlierTimer(timer))) {
         proposeTimer(timer, nowMillis);

@@ -32,6 +32,7 @@ final class WaitingCalls {
   /** One call's wait, which ends when the step changes. */
   static final class Ticket {
     final OpenStep step;
+    final long scheduledAtMillis;
     int queryCount;
     // The due time in nanoseconds while the ticket is delayed, and otherwise its rank in a queue.
     long sortKey;
@@ -40,6 +41,7 @@ final class WaitingCalls {
 
     private Ticket(OpenStep step) {
       this.step = step;
+      scheduledAtMillis = step.getRecord().getScheduledAtMillis();
     }
   }
 
