@@ -17,7 +17,7 @@ They are µs a call over three regions. Figures marked *replay* are µs a call o
 | The leader's logic | 24% |
 | Parking, the loop and the rest | 7% |
 
-The profiler's timer fires with the kernel's tick, and so misses most of what follows the shard's own tick. The replay puts that, the leader's serialization and compression, at 6 to 8 µs.
+**The cluster figures miss the shards' ticks.** The profiler samples on the kernel's tick of 4 ms, and a shard's tick of 8 ms starts just after one. So they compare builds, but understate the shard threads.
 
 ## Design
 
@@ -52,7 +52,19 @@ The profiler's timer fires with the kernel's tick, and so misses most of what fo
 | Call delay, p50/p99 | 64/171 ms | 61/140 ms | 62/152 ms |
 | Peer I/O and log, unchanged in the first two | 56 | 60 | 49 |
 
-The builds also differ by other work, and the second ran on a busier machine. At full size the second build had shard threads of 125 and 137 µs, a store of 36 and 38, and a collector of 16 and 14: **no gain in the sum**.
+The builds also differ by other work, and the second ran on a busier machine. A later change addresses a blob by its page instead of its size class: apply 6.1 to 5.8 in the replay.
+
+At full size, by the threads' own counters, **the sum has hardly fallen**. These are single runs on other machines, and the later builds include pacing, prefetch notifications and admission on the shard threads.
+
+| `main-job` before its crash | `ff51a2f6`; `32743c48` | `c9cf6dc2`, the second build; two runs | `dd939b7b`, the third |
+|---|---|---|---|
+| Shard threads | 133; 142 | 125; 137 | 115 |
+| Store | 21; 23 | 36; 38 | 44 |
+| Collector | 22; 22 | 16; 14 | 12 |
+| Sum | 176; 187 | 177; 189 | 171 |
+| A server's resident memory with faults, MiB | 4,899 in the second | 3,933; 4,600 | 4,015 |
+
+One run of `dd939b7b` without a fault, on the machine of the profiles, had 2,860 MiB resident, and pauses with a median of 25 ms and a maximum of 48.
 
 | 500,000 sleeping tasks, `benchmarks/datapath/run sleep` | Before | After |
 |---|---|---|
@@ -67,11 +79,12 @@ The builds also differ by other work, and the second ran on a busier machine. At
   a hash table instead of a tree for unsaved index keys, and flags that spare a completion the decoding of its step saved 2.3 µs of apply, against 1.3 for the layout.
 - **That the write of a batch waits for cache misses, which a prefetch would overlap.** The prefetch took 9% of the writer's time, and the writer's total did not fall. It was removed.
 - **That flat chunk lists would shorten the pauses further.** No gain was visible. They stayed because they remove the last two objects of each live task.
+- **That a longer polling interval keeps the leader's code warm.** In one run the three servers' shard threads polled every 1, 2 and 4 ms. Each server's CPU fell by 0.06, 0.04 and 0.03 cores against the run before, so the interval stays at 1 ms.
 - **That a faster compression level pays.** Level -5 instead of -1 saves 0.9 µs on the leader and 0.2 on each follower, and adds 13% to the log's bytes. It was not changed.
 
 ## What stands in the way
 
-The three parts together were to reach 60 µs. They are at about 125 in the cluster above, from 148.
+The three parts together were to reach 60 µs. They are at 171 at full size. The third build's profile has 125 of them, and had 148 before.
 
 | Part, cluster | µs | What it is |
 |---|---|---|
@@ -81,9 +94,9 @@ The three parts together were to reach 60 µs. They are at about 125 in the clus
 | Decompression; parking and the loop; queries | 4; 7; 3 | |
 | Background writes | 16 | 10 for the history files, which receive every payload a second time. Only [payloads that stay in the log](history-files.md#choice) would remove that. |
 | Reads and compactions | 18 | |
-| Collector | 16 | About 13 MB survive each pause at this load, and they are not the live state. |
+| Collector | 16 | About 13 MB survive each pause at this load. The most numerous live objects are now cached statuses and unsaved mutations of the index. |
 
-The JVM options of [deoptimization.md](deoptimization.md) and `InlineSmallCode` together cost apply 14% in the replay: 9.6 against 8.4.
+The JVM options of [deoptimization.md](deoptimization.md) cost apply 15% in the replay, 6.35 against 5.5, and the rendering of statuses 30%. `InlineSmallCode` costs apply nothing.
 Pages are never returned to the heap, so a shard keeps the memory of its peak until a restart.
 
 ## Replaced tests
