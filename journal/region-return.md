@@ -1,4 +1,4 @@
-The samples, the quota by time and the changes to the follower's admission and backlog ship, but a former leader's results are still committed before their owner sees them. The figures were measured on commit 86bc872.
+[return-time.md](return-time.md) and [handover.md](handover.md) describe what ships. The figures below were measured on commit 86bc872.
 
 # A region's return
 

@@ -40,7 +40,7 @@ With the cache, the compilers still have half of the time, and no step of the st
 `corrupt-log` passed at `bdd24f0` on four cores, with no stall after the return. That is one run, and most runs without the cache had passed too.
 
 **Method profiles** (JEP 515) make the JVM compile at once what was hot in the training run. A short run's profiles cost 4 s and gained nothing here. Profiles from a run at peak
-might shorten the warm-up of a restarted region, but a build cannot record those, and they were not tried. So the cache does not address [cold code at the next fault](leader-balancing.md#a-successor-that-has-just-started).
+might shorten the warm-up of a restarted region, but a build cannot record those. Those of a longer training run [prolonged it](return-time.md#the-compilers). So the cache does not address [cold code at the next fault](leader-balancing.md#a-successor-that-has-just-started).
 
 ## Who creates the cache
 
