@@ -52,6 +52,7 @@ public final class Shard {
   private final ShardLeader.ReplicaParts replica;
   private final HistoryLoader historyLoader;
   private final SampleSender samples;
+  private final HeldQueries heldQueries = new HeldQueries();
   private WorkerDirectory workers;
   private @Nullable LoadedState loaded;
   private @Nullable ShardLeader leader;
@@ -181,6 +182,10 @@ public final class Shard {
     }
     replica.outbox().sendReport(leader == null ? 0 : leader.getTerm());
     historyLoader.tick();
+    if (loaded != null) {
+      heldQueries.answerDueQueries(
+          loaded.state().getStops(), replica.environment().monotonicClock().getNanos());
+    }
   }
 
   /**
@@ -204,11 +209,20 @@ public final class Shard {
       callback.accept(
           QueryPlanner.buildFailure(
               RESULT_CODE_NO_QUORUM, "The replica has not loaded its state."));
-      return;
+    } else if (!query.hasGetStops()
+        || !heldQueries.tryHold(
+            query,
+            loaded.state().getStops(),
+            replica.environment().monotonicClock().getNanos(),
+            () -> answerQuery(query, callback))) {
+      answerQuery(query, callback);
     }
+  }
+
+  private void answerQuery(Query query, Consumer<QueryResult> callback) {
     PreparedQuery read;
     try {
-      read = QueryPlanner.prepareQuery(loaded.state(), query);
+      read = QueryPlanner.prepareQuery(requireNonNull(loaded).state(), query);
     } catch (RuntimeException e) {
       callback.accept(reportQueryFailure(e));
       return;

@@ -15,8 +15,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,10 +28,6 @@ public final class BatonClient implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(BatonClient.class);
 
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
-  private static final long MIN_POLL_INTERVAL_MILLIS = 20;
-  private static final long MAX_POLL_INTERVAL_MILLIS = 1_000;
-  private static final Set<String> UNSUCCESSFUL_STATES =
-      Set.of("failed", "cancelled", "compensation_failed");
 
   private final FailoverHttpClient httpClient;
 
@@ -165,33 +159,24 @@ public final class BatonClient implements AutoCloseable {
   }
 
   /**
-   * Waits until the task has completed. It keeps waiting for a suspended task.
+   * Waits until the task has completed.
    *
-   * @throws TaskNotCompletedException if the task ends in another state
+   * @throws TaskNotCompletedException if the task ends in another state, or is suspended
    */
   public <T> T awaitResult(String taskId, Class<T> resultType, Duration timeout)
       throws InterruptedException, TimeoutException {
-    long startNanos = System.nanoTime();
-    while (true) {
-      TaskStatus status = getStatusWithoutPayloads(taskId);
-      if (status.state().equals("completed")) {
+    TaskStatus status = httpClient.awaitStop(createTaskPath(taskId), timeout);
+    return switch (status.state()) {
+      case "completed" -> {
         byte[] document =
             httpClient.sendRequest("GET", createTaskPath(taskId), ByteString.EMPTY).body();
-        return Payloads.decodeValue(TaskResults.extractResult(document), resultType);
+        yield Payloads.decodeValue(TaskResults.extractResult(document), resultType);
       }
-      if (UNSUCCESSFUL_STATES.contains(status.state())) {
-        throw new TaskNotCompletedException(status);
-      }
-      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-      long remainingMillis = TimeUnit.MILLISECONDS.convert(timeout) - elapsedMillis;
-      if (remainingMillis <= 0) {
-        throw new TimeoutException(
-            "Task \"%s\" is still %s after %s".formatted(taskId, status.state(), timeout));
-      }
-      long intervalMillis =
-          Math.clamp(elapsedMillis / 10, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
-      Thread.sleep(Math.min(intervalMillis, remainingMillis));
-    }
+      case "running", "compensating" ->
+          throw new TimeoutException(
+              "Task \"%s\" is still %s after %s".formatted(taskId, status.state(), timeout));
+      default -> throw new TaskNotCompletedException(status);
+    };
   }
 
   @Override

@@ -1,24 +1,48 @@
 package dev.baton.sdk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.protocol.ShardHint;
+import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.failover.FailoverPolicy;
 import dev.baton.sdk.failover.FailoverRequest;
+import dev.baton.sdk.failover.ShardRoutes;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URLDecoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 
 /**
  * Sends idempotent API requests until a server gives a definite reply. {@link FailoverRequest}
  * decides when and where.
  */
 public final class FailoverHttpClient implements AutoCloseable {
+  private static final String TASK_PATH_PREFIX = "/v1/tasks/";
+  private static final Set<String> ACTIVE_STATES = Set.of("running", "compensating");
+  private static final long MAX_WAIT_MILLIS = 30_000;
+  private static final long MIN_POLL_INTERVAL_MILLIS = 20;
+  private static final long MAX_POLL_INTERVAL_MILLIS = 1_000;
+
   private final ClusterEndpoint endpoint;
   private final Duration retryTimeout;
   private final HttpClient httpClient;
   private final FailoverPolicy policy;
+  private final ShardRoutes routes;
+  private final LongPolls longPolls;
 
   public FailoverHttpClient(ClusterEndpoint endpoint, Duration retryTimeout) {
     this(
@@ -32,6 +56,8 @@ public final class FailoverHttpClient implements AutoCloseable {
     this.retryTimeout = retryTimeout;
     httpClient = endpoint.createHttpClientBuilder().build();
     this.policy = policy;
+    routes = new ShardRoutes(endpoint.getServerUrls());
+    longPolls = new LongPolls(httpClient, endpoint);
   }
 
   /**
@@ -55,19 +81,90 @@ public final class FailoverHttpClient implements AutoCloseable {
             .timeout(FailoverRequest.ATTEMPT_TIMEOUT);
     endpoint.getHeaders().forEach(request::header);
     headers.forEach(request::header);
+    int preferredIndex = findPreferredServer(path);
     try (var attempts =
         new RequestAttempts(httpClient, endpoint, request, path, FailoverRequest.ATTEMPT_TIMEOUT)) {
-      HttpResponse<byte[]> response = attempts.awaitDefiniteReply(policy, retryTimeout);
+      HttpResponse<byte[]> response =
+          attempts.awaitDefiniteReply(policy, preferredIndex, retryTimeout);
       if (response == null) {
         throw new BatonException(
             BatonException.UNAVAILABLE,
             "No server confirmed %s %s: %s".formatted(method, path, attempts.describeFailures()),
             null);
       }
+      recordHint(response, preferredIndex);
       if (response.statusCode() / 100 != 2) {
         throw BatonException.parseProblem(response);
       }
       return response;
+    }
+  }
+
+  /**
+   * Returns the status without payloads of the task at {@code taskPath}, once it is neither running
+   * nor compensating, or at the timeout. While no server holds the request, it polls.
+   */
+  public TaskStatus awaitStop(String taskPath, Duration timeout) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    LongSupplier elapsedMillis = () -> NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    long timeoutMillis = MILLISECONDS.convert(timeout);
+    while (true) {
+      long sentAtMillis = elapsedMillis.getAsLong();
+      long waitMillis = Math.min(timeoutMillis - sentAtMillis, MAX_WAIT_MILLIS);
+      TaskStatus status = fetchStatus(taskPath + "?include_payloads=false", waitMillis);
+      long nowMillis = elapsedMillis.getAsLong();
+      if (!ACTIVE_STATES.contains(status.state()) || nowMillis >= timeoutMillis) {
+        return status;
+      }
+      long intervalMillis =
+          Math.clamp(nowMillis / 10, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
+      long nextMillis = Math.min(sentAtMillis + intervalMillis, timeoutMillis);
+      Thread.sleep(Math.max(0, nextMillis - nowMillis));
+    }
+  }
+
+  private TaskStatus fetchStatus(String path, long waitMillis) throws InterruptedException {
+    int preferredIndex = findPreferredServer(path);
+    HttpResponse<byte[]> response =
+        waitMillis <= 0
+            ? null
+            : longPolls.trySendRequest(
+                endpoint.getServerUrls().get(policy.selectServer(preferredIndex)),
+                path + "&wait=" + waitMillis + "ms",
+                FailoverRequest.FAILOVER_DELAY.plusMillis(waitMillis));
+    if (response != null && response.statusCode() == HttpURLConnection.HTTP_OK) {
+      recordHint(response, preferredIndex);
+    } else {
+      response = sendRequest("GET", path, ByteString.EMPTY);
+    }
+    return JsonCodec.ENVELOPE.readValue(
+        UnsafeByteOperations.unsafeWrap(response.body()), TaskStatus.class);
+  }
+
+  private int findPreferredServer(String path) {
+    int serverIndex =
+        path.startsWith(TASK_PATH_PREFIX)
+            ? routes.findServer(() -> parseTaskId(path))
+            : ShardRoutes.UNKNOWN;
+    return serverIndex == ShardRoutes.UNKNOWN ? 0 : serverIndex;
+  }
+
+  private static String parseTaskId(String path) {
+    String segment =
+        Splitter.on(CharMatcher.anyOf("/?"))
+            .split(path.substring(TASK_PATH_PREFIX.length()))
+            .iterator()
+            .next();
+    return URLDecoder.decode(segment.replace("+", "%2B"), UTF_8);
+  }
+
+  /** Only the first server, and one that it has named, is known to be in the nearest region. */
+  private void recordHint(HttpResponse<?> response, int preferredIndex) {
+    String authority = response.uri().getRawAuthority();
+    List<URI> urls = endpoint.getServerUrls();
+    if (authority.equals(urls.getFirst().getRawAuthority())
+        || authority.equals(urls.get(preferredIndex).getRawAuthority())) {
+      response.headers().firstValue(ShardHint.HEADER_NAME).ifPresent(routes::recordHint);
     }
   }
 

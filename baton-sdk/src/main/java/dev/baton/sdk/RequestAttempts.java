@@ -91,9 +91,11 @@ final class RequestAttempts implements AutoCloseable {
   }
 
   /** Returns a reply that a repetition would not change, or null if no server gave one. */
-  @Nullable HttpResponse<byte[]> awaitDefiniteReply(FailoverPolicy policy, Duration retryTimeout)
+  @Nullable HttpResponse<byte[]> awaitDefiniteReply(
+      FailoverPolicy policy, int preferredIndex, Duration retryTimeout)
       throws InterruptedException {
-    FailoverRequest<Optional<HttpResponse<byte[]>>> failover = createFailover(policy, retryTimeout);
+    FailoverRequest<Optional<HttpResponse<byte[]>>> failover =
+        createFailover(policy, preferredIndex, retryTimeout);
     while (failover.advance(System.nanoTime())) {
       Attempt attempt =
           changedAttempts.poll(failover.getWakeUpNanos() - System.nanoTime(), NANOSECONDS);
@@ -118,7 +120,8 @@ final class RequestAttempts implements AutoCloseable {
     openAttemptsByServer.values().forEach(attempt -> attempt.response.cancel(true));
   }
 
-  private <R> FailoverRequest<R> createFailover(FailoverPolicy policy, Duration retryTimeout) {
+  private <R> FailoverRequest<R> createFailover(
+      FailoverPolicy policy, int preferredIndex, Duration retryTimeout) {
     long startNanos = System.nanoTime();
     FailoverRequest.RetryRule retryRule =
         backoff ->
@@ -128,7 +131,12 @@ final class RequestAttempts implements AutoCloseable {
     HttpRequest sample = buildRequest(0);
     var failover =
         new FailoverRequest<R>(
-            policy, !sample.method().equals("GET"), retryRule, this::startAttempt, startNanos);
+            policy,
+            preferredIndex,
+            !sample.method().equals("GET"),
+            retryRule,
+            this::startAttempt,
+            startNanos);
     failover.enableRetryBudget();
     if (sample.bodyPublisher().stream()
         .anyMatch(body -> body.contentLength() > MAX_SMALL_BODY_BYTES)) {

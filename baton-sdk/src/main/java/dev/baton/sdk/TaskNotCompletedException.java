@@ -1,6 +1,6 @@
 package dev.baton.sdk;
 
-/** An awaited task has failed, was cancelled, or could not be compensated. */
+/** An awaited task has failed, was cancelled, is suspended, or could not be compensated. */
 public final class TaskNotCompletedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

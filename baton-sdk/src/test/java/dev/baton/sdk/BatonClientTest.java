@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.ShardHint;
+import dev.baton.protocol.TaskHash;
 import dev.baton.sdk.failover.FailoverPolicy;
 import dev.baton.testsupport.ExpectedFailure;
 import io.vertx.core.Vertx;
@@ -11,6 +13,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -378,7 +381,7 @@ class BatonClientTest extends ServerFixture {
             200,
             () ->
                 requests.size() < 3
-                    ? "{\"state\":\"suspended\"}"
+                    ? "{\"state\":\"running\"}"
                     : "{\"state\":\"completed\",\"result\":19.90}");
 
     try (var client = new BatonClient(ClusterEndpoint.of(url))) {
@@ -389,17 +392,72 @@ class BatonClientTest extends ServerFixture {
     }
   }
 
-  @Test
-  void reportsWhyATaskHasNotCompleted() {
+  @ParameterizedTest
+  @ValueSource(strings = {"failed", "suspended"})
+  void reportsWhyATaskHasNotCompleted(String state) {
     String url =
         startRecordingServer(
-            200, () -> "{\"id\":\"trip\",\"state\":\"failed\",\"reason\":\"sold out\"}");
+            200, () -> "{\"id\":\"trip\",\"state\":\"" + state + "\",\"reason\":\"sold out\"}");
 
     try (var client = new BatonClient(ClusterEndpoint.of(url))) {
       assertThatThrownBy(() -> client.awaitResult("trip", String.class, Duration.ofMinutes(1)))
           .isInstanceOf(TaskNotCompletedException.class)
-          .hasMessage("Task \"trip\" is failed: sold out");
+          .hasMessage("Task \"trip\" is %s: sold out", state);
     }
+  }
+
+  @Test
+  void leavesAWaitAtAServerThatHasBecomeSilent() throws Exception {
+    String silentUrl = startServer(request -> {});
+    String healthyUrl = startRecordingServer(200, () -> "{\"state\":\"completed\",\"result\":1}");
+
+    try (var client = new BatonClient(ClusterEndpoint.of(silentUrl, healthyUrl))) {
+      assertThat(client.awaitResult("trip", Integer.class, Duration.ofDays(1))).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void pollsAServerThatRefusesToWait() throws Exception {
+    String url =
+        startServer(
+            request -> {
+              requests.add(request.uri());
+              String state = requests.size() < 4 ? "running" : "completed";
+              request
+                  .response()
+                  .setStatusCode(request.getParam("wait") == null ? 200 : 429)
+                  .end("{\"state\":\"" + state + "\",\"result\":1}");
+            });
+
+    try (var client = createClientWithoutHedges(ClusterEndpoint.of(url))) {
+      assertThat(client.awaitResult("trip", Integer.class, Duration.ofDays(1))).isEqualTo(1);
+    }
+
+    assertThat(requests).first().isEqualTo("/v1/tasks/trip?include_payloads=false&wait=30000ms");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 2", "false, 0"})
+  void followsAHintOnlyToOneOfItsOwnServers(boolean isListed, int expectedCount) throws Exception {
+    String taskId = "trip/é+1";
+    String holderUrl = startRecordingServer(201, () -> "{}");
+    int shard = TaskHash.getShard(TaskHash.computeSlot(taskId), 1000);
+    var hint = new ShardHint(URI.create(holderUrl).getAuthority(), shard, 1000);
+    String nearestUrl =
+        startServer(
+            request ->
+                request.response().putHeader(ShardHint.HEADER_NAME, hint.formatHeader()).end("{}"));
+    var endpoint =
+        isListed ? ClusterEndpoint.of(nearestUrl, holderUrl) : ClusterEndpoint.of(nearestUrl);
+
+    try (var client = createClientWithoutHedges(endpoint)) {
+      client.startTask(taskId, "book", 1);
+      client.signalTask(taskId, "go", true);
+      client.getStatusWithoutPayloads(taskId);
+      client.startTask("other", "book", 1);
+    }
+
+    assertThat(requests).hasSize(expectedCount);
   }
 
   @Test

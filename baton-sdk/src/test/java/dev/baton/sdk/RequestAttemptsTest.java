@@ -30,7 +30,7 @@ class RequestAttemptsTest extends ServerFixture {
     try (var client = endpoint.createHttpClientBuilder().build();
         var attempts =
             new RequestAttempts(client, endpoint, HttpRequest.newBuilder(), "/", stallTimeout)) {
-      assertThat(attempts.awaitDefiniteReply(policy, Duration.ofMinutes(1)))
+      assertThat(attempts.awaitDefiniteReply(policy, 0, Duration.ofMinutes(1)))
           .extracting(HttpResponse::body)
           .isEqualTo("{}".getBytes(UTF_8));
     }

@@ -16,6 +16,7 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.net.http.HttpResponse;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 
 /** JSON requests to whichever server answers. */
@@ -35,6 +36,11 @@ final class ApiClient implements AutoCloseable {
 
   JsonNode getJson(ApiPath path) throws InterruptedException {
     return parseJson(getBytes(path));
+  }
+
+  /** Returns once the task at {@code path} is neither running nor compensating. */
+  void awaitStop(ApiPath path) throws InterruptedException {
+    transport.awaitStop(path.encoded(), ChronoUnit.FOREVER.getDuration());
   }
 
   byte[] getBytes(ApiPath path) throws InterruptedException {

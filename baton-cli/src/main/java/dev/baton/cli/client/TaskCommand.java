@@ -22,7 +22,6 @@ import picocli.CommandLine.Parameters;
     description = "Starts, inspects and controls tasks.")
 public final class TaskCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-  private static final List<String> ACTIVE_STATES = List.of("running", "compensating");
   private static final List<String> STATUS_FIELDS =
       List.of(
           "id",
@@ -90,11 +89,8 @@ public final class TaskCommand {
           "Waits until a task finishes, is suspended or fails to compensate. Exits 0 if it completed.")
   int waitForTask(@Mixin ClientOptions options, @Parameters(paramLabel = "ID") String id)
       throws InterruptedException {
-    ApiPath pollPath = ApiPath.of("/v1/tasks/{id}", id).withQuery("include_payloads", false);
     try (ApiClient client = options.openClient()) {
-      while (ACTIVE_STATES.contains(client.getJson(pollPath).path("state").asText())) {
-        Thread.sleep(POLL_INTERVAL);
-      }
+      client.awaitStop(ApiPath.of("/v1/tasks/{id}", id));
       return printStatus(options.createOutput(), client, id).equals("completed")
           ? ExitCodes.SUCCESS
           : ExitCodes.FAILURE;

@@ -33,6 +33,7 @@ import dev.baton.protocol.SkipCompensation;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskFilter;
+import dev.baton.protocol.TaskHash;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
 import dev.baton.protocol.TaskSpecification;
@@ -253,6 +254,9 @@ final class TaskApplier {
       listLocalEffects(task);
     }
     state.appendEvent(task, HistoryEvent.newBuilder().setStateChanged(change));
+    if (!task.isActive()) {
+      state.getStops().recordStop(TaskHash.computeSlot(task.getId()));
+    }
     observer.onStateChanged(task);
   }
 

@@ -34,6 +34,7 @@ public final class QueryPlanner {
     if (!query.hasGetTask()
         && !query.hasFindStart()
         && !query.hasGetSummary()
+        && !query.hasGetStops()
         && !listsUnresolvedEffects) {
       state.saveChanges();
     }
@@ -51,6 +52,11 @@ public final class QueryPlanner {
       case FIND_START -> TaskReader.prepareStartLookup(state, query.getFindStart());
       case GET_SUMMARY -> wrapResult(startResult().setSummary(buildSummary(state)).build());
       case GET_MEMBERSHIP -> createStoreRead(() -> readMembership(state.getStore()));
+      case GET_STOPS ->
+          wrapResult(
+              startResult()
+                  .setStops(state.getStops().readPage(query.getGetStops(), query.getAllowStale()))
+                  .build());
       case KIND_NOT_SET ->
           wrapResult(
               buildFailure(

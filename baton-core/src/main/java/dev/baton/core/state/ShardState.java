@@ -42,6 +42,7 @@ public final class ShardState {
   private final StepTable steps;
   private final ConflictTable conflicts;
   private final AttachmentTable attachments;
+  private final StopLog stops = new StopLog();
   private final ShardRecord.Builder record =
       ShardRecord.newBuilder().setFormatVersion(FormatVersions.OLDEST_LOG_ENTRY);
   private long unsavedIndex;
@@ -106,6 +107,10 @@ public final class ShardState {
 
   public AttachmentTable getAttachments() {
     return attachments;
+  }
+
+  public StopLog getStops() {
+    return stops;
   }
 
   /** Lets the store read ahead what the next expiries need. */

@@ -39,8 +39,8 @@ public final class BatonHttpClient implements TaskClient {
   private final ClientFailover failover;
 
   /**
-   * A request to a region goes to a random one of its servers, with the credentials of {@code
-   * endpoint}.
+   * Requests carry the credentials of {@code endpoint}. In a region they go to a random server, or
+   * with the SDK's failover to the one that holds their task.
    */
   public BatonHttpClient(
       List<List<URI>> serversByRegion,
@@ -65,13 +65,16 @@ public final class BatonHttpClient implements TaskClient {
   @Override
   public Request<Void> startTask(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls) {
     return createWrite(
-        formatTaskPath(taskIndex), () -> startFormatter.formatStart(taskIndex, plan, calls));
+        formatTaskPath(taskIndex),
+        findRoutedId(taskIndex),
+        () -> startFormatter.formatStart(taskIndex, plan, calls));
   }
 
   @Override
   public Request<Void> sendSignal(int taskIndex, String signalName) {
     return createWrite(
         formatTaskPath(taskIndex) + "/signals/" + signalName,
+        findRoutedId(taskIndex),
         () -> Buffer.buffer("{\"confirmed_by\":\"customer-" + taskIndex + "\"}"));
   }
 
@@ -79,6 +82,7 @@ public final class BatonHttpClient implements TaskClient {
   public Request<Void> sendSignal(int taskIndex, String signalName, int sizeBytes) {
     return createWrite(
         formatTaskPath(taskIndex) + "/signals/" + signalName,
+        findRoutedId(taskIndex),
         () -> {
           byte[] randomBytes = new byte[sizeBytes / 4 * 3];
           ThreadLocalRandom.current().nextBytes(randomBytes);
@@ -92,20 +96,24 @@ public final class BatonHttpClient implements TaskClient {
   @Override
   public Request<TaskStatus> readStatus(int taskIndex, boolean includePayloads) {
     return createRead(
-        formatTaskPath(taskIndex) + "?include_payloads=" + includePayloads, BatonJson::parseStatus);
+        formatTaskPath(taskIndex) + "?include_payloads=" + includePayloads,
+        findRoutedId(taskIndex),
+        BatonJson::parseStatus);
   }
 
   @Override
   public Request<EffectPage> listUnresolvedEffects(@Nullable String pageToken) {
     String page =
         pageToken == null ? "" : "&page_token=" + urlFormParameterEscaper().escape(pageToken);
-    return createRead(LISTING_TARGET + page, BatonJson::parseEffectPage);
+    return createRead(LISTING_TARGET + page, /* routedTaskId= */ null, BatonJson::parseEffectPage);
   }
 
   @Override
   public Request<Void> decideOutcome(String effectKey, InquiryResult result) {
     return createWrite(
-        "/v1/effects/" + effectKey + "/outcome", () -> BatonJson.formatDecision(result));
+        "/v1/effects/" + effectKey + "/outcome",
+        /* routedTaskId= */ null,
+        () -> BatonJson.formatDecision(result));
   }
 
   @Override
@@ -117,18 +125,26 @@ public final class BatonHttpClient implements TaskClient {
     return "/v1/tasks/" + TaskPlan.formatTaskId(taskIndex);
   }
 
-  private Request<Void> createWrite(String target, Supplier<Buffer> body) {
+  private @Nullable String findRoutedId(int taskIndex) {
+    return failover == ClientFailover.SDK ? TaskPlan.formatTaskId(taskIndex) : null;
+  }
+
+  private Request<Void> createWrite(
+      String target, @Nullable String routedTaskId, Supplier<Buffer> body) {
     return transport.createRequest(
         HttpMethod.PUT,
         target,
+        routedTaskId,
         Suppliers.memoize(body::get),
         response -> response.createReply(classifyResponse(response), null));
   }
 
-  private <T> Request<T> createRead(String target, BodyParser<T> parser) {
+  private <T> Request<T> createRead(
+      String target, @Nullable String routedTaskId, BodyParser<T> parser) {
     return transport.createRequest(
         HttpMethod.GET,
         target,
+        routedTaskId,
         null,
         response -> {
           ReplyCode code = classifyResponse(response);

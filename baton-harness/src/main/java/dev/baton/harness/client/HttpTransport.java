@@ -4,6 +4,8 @@ import dev.baton.harness.client.TaskClient.Reply;
 import dev.baton.harness.client.TaskClient.Request;
 import dev.baton.harness.record.ReplyCode;
 import dev.baton.harness.system.EventLoops;
+import dev.baton.protocol.ShardHint;
+import dev.baton.sdk.failover.ShardRoutes;
 import io.netty.handler.timeout.ReadTimeoutException;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -47,7 +49,8 @@ public final class HttpTransport implements AutoCloseable {
   private static final int MAX_LOGGED_REPLY_COUNT = 10;
   private static final long HTTP2_CANCEL = 8;
 
-  public record Response(int statusCode, Buffer body, long sentNanos, long receivedNanos) {
+  public record Response(
+      int statusCode, @Nullable String shardHint, Buffer body, long sentNanos, long receivedNanos) {
     public <T> Reply<T> createReply(ReplyCode code, @Nullable T value) {
       return new Reply<>(code, sentNanos, receivedNanos, value);
     }
@@ -64,6 +67,7 @@ public final class HttpTransport implements AutoCloseable {
   private final Vertx vertx = EventLoops.createVertx(EVENT_LOOP_COUNT);
   private final List<EventLoop> eventLoops = new CopyOnWriteArrayList<>();
   private final List<List<URI>> serversByRegion;
+  private final List<ShardRoutes> routesByRegion;
   private final Map<String, String> headers;
   private final int attemptTimeoutMillis;
   private final AtomicInteger unexpectedReplyCount = new AtomicInteger();
@@ -81,6 +85,7 @@ public final class HttpTransport implements AutoCloseable {
     attemptTimeoutMillis = (int) attemptTimeout.toMillis();
     this.headers = headers;
     this.serversByRegion = serversByRegion;
+    routesByRegion = serversByRegion.stream().map(ShardRoutes::new).toList();
     var options =
         new HttpClientOptions()
             .setProtocolVersion(HttpVersion.HTTP_2)
@@ -121,8 +126,23 @@ public final class HttpTransport implements AutoCloseable {
       String target,
       @Nullable Supplier<Buffer> body,
       ResponseDecoder<T> decoder) {
+    return createRequest(method, target, /* routedTaskId= */ null, body, decoder);
+  }
+
+  /** Goes to the region's server that holds {@code routedTaskId}, once a reply has named it. */
+  <T> Request<T> createRequest(
+      HttpMethod method,
+      String target,
+      @Nullable String routedTaskId,
+      @Nullable Supplier<Buffer> body,
+      ResponseDecoder<T> decoder) {
     return (regionIndex, handler) -> {
-      URI server = pickRandomly(serversByRegion.get(regionIndex));
+      ShardRoutes routes = routesByRegion.get(regionIndex);
+      int serverIndex =
+          routedTaskId == null ? ShardRoutes.UNKNOWN : routes.findServer(() -> routedTaskId);
+      List<URI> servers = serversByRegion.get(regionIndex);
+      URI server =
+          serverIndex == ShardRoutes.UNKNOWN ? pickRandomly(servers) : servers.get(serverIndex);
       EventLoop eventLoop = pickRandomly(eventLoops);
       var options =
           new RequestOptions()
@@ -138,11 +158,17 @@ public final class HttpTransport implements AutoCloseable {
                 long sentNanos = System.nanoTime();
                 sendWithTimeout(eventLoop.client(), options, body, sentNanos)
                     .onComplete(
-                        response -> handler.accept(decodeResponse(target, response, decoder)),
-                        _ ->
-                            handler.accept(
-                                new Reply<>(
-                                    ReplyCode.NO_REPLY, sentNanos, System.nanoTime(), null)));
+                        response -> {
+                          if (routedTaskId != null && response.shardHint() != null) {
+                            routes.recordHint(response.shardHint());
+                          }
+                          handler.accept(decodeResponse(target, response, decoder));
+                        },
+                        _ -> {
+                          routes.removeServer(serverIndex);
+                          handler.accept(
+                              new Reply<>(ReplyCode.NO_REPLY, sentNanos, System.nanoTime(), null));
+                        });
               });
     };
   }
@@ -199,7 +225,12 @@ public final class HttpTransport implements AutoCloseable {
                 .body()
                 .map(
                     bytes ->
-                        new Response(response.statusCode(), bytes, sentNanos, System.nanoTime())));
+                        new Response(
+                            response.statusCode(),
+                            response.getHeader(ShardHint.HEADER_NAME),
+                            bytes,
+                            sentNanos,
+                            System.nanoTime())));
   }
 
   private <T> Reply<T> decodeResponse(

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,12 +48,27 @@ public final class FailoverPolicy {
     retryBudget = new RetryBudget(nowNanos);
   }
 
+  /** Returns the server that a request tries first, unless it is a probe. */
+  public synchronized int selectServer(int preferredIndex) {
+    return Collections.min(
+        listServers(preferredIndex), Comparator.comparing(index -> servers.get(index).isAvoided));
+  }
+
+  private List<Integer> listServers(int preferredIndex) {
+    return IntStream.concat(
+            IntStream.of(preferredIndex),
+            IntStream.range(0, servers.size()).filter(index -> index != preferredIndex))
+        .boxed()
+        .toList();
+  }
+
   /** Avoided servers come last, except for one probe in each interval. */
-  synchronized ServerOrder orderServers(long nowNanos) {
+  synchronized ServerOrder orderServers(int preferredIndex, long nowNanos) {
     retryBudget.recordRequest();
-    List<Integer> indexes = new ArrayList<>(IntStream.range(0, servers.size()).boxed().toList());
+    List<Integer> nearestFirst = listServers(preferredIndex);
+    List<Integer> indexes = new ArrayList<>(nearestFirst);
     indexes.sort(Comparator.comparing(index -> servers.get(index).isAvoided));
-    for (int index = 0; index < indexes.getFirst(); index++) {
+    for (int index : nearestFirst.subList(0, nearestFirst.indexOf(indexes.getFirst()))) {
       Server nearerServer = servers.get(index);
       if (nowNanos - nearerServer.lastProbeNanos >= PROBE_INTERVAL_NANOS) {
         nearerServer.lastProbeNanos = nowNanos;

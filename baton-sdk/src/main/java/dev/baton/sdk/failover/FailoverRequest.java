@@ -88,11 +88,22 @@ public final class FailoverRequest<R> {
       RetryRule retryRule,
       IntConsumer attemptSender,
       long nowNanos) {
+    this(policy, /* preferredIndex= */ 0, isWrite, retryRule, attemptSender, nowNanos);
+  }
+
+  /** Takes the server at {@code preferredIndex} for the nearest one. */
+  public FailoverRequest(
+      FailoverPolicy policy,
+      int preferredIndex,
+      boolean isWrite,
+      RetryRule retryRule,
+      IntConsumer attemptSender,
+      long nowNanos) {
     this.policy = policy;
     this.isWrite = isWrite;
     this.retryRule = retryRule;
     this.attemptSender = attemptSender;
-    FailoverPolicy.ServerOrder order = policy.orderServers(nowNanos);
+    FailoverPolicy.ServerOrder order = policy.orderServers(preferredIndex, nowNanos);
     serverOrder = order.serverIndexes();
     isProbe = order.isProbe();
     wakeUpNanos = nowNanos;

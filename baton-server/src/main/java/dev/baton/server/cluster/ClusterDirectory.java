@@ -80,6 +80,23 @@ public final class ClusterDirectory implements ShardLocator {
   }
 
   @Override
+  public @Nullable String findRegionalAddress(int shard) {
+    Placement current = getPlacement();
+    if (!current.isEstablished() || current.getReplicaNames(shard).contains(localNode.name())) {
+      return null;
+    }
+    for (String name : current.getReplicaNames(shard)) {
+      Member member = current.findMember(name);
+      if (member != null
+          && member.getRegion().equals(localNode.region())
+          && exchange.isReachable(name)) {
+        return member.getAddress();
+      }
+    }
+    return null;
+  }
+
+  @Override
   public List<String> listReachableReplicas(int shard) {
     Placement current = getPlacement();
     List<String> names = new ArrayList<>();

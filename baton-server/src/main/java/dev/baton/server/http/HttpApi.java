@@ -8,6 +8,7 @@ import dev.baton.server.http.endpoint.MembershipEndpoints;
 import dev.baton.server.http.endpoint.ResendEndpoints;
 import dev.baton.server.http.endpoint.ShardClient;
 import dev.baton.server.http.endpoint.TaskCommandEndpoints;
+import dev.baton.server.http.endpoint.TaskWaits;
 import dev.baton.server.http.exchange.AccessControl;
 import dev.baton.server.http.exchange.ConnectionGuard;
 import dev.baton.server.http.exchange.ErrorCounters;
@@ -74,10 +75,13 @@ public final class HttpApi {
     var shards = new ShardClient(backend.router(), config.shardCount());
     var redactedShards =
         new ShardClient(new RedactingRouter(backend.router()), config.shardCount());
-    var reads = ReadEndpoints.createEndpoints(shards, () -> providerNames);
+    var waits = new TaskWaits(backend.router(), config.shardCount(), limits);
+    var reads = ReadEndpoints.createEndpoints(shards, waits, () -> providerNames);
     routes =
         new RouteTable(
-            pipeline, reads, ReadEndpoints.createEndpoints(redactedShards, () -> providerNames));
+            pipeline,
+            reads,
+            ReadEndpoints.createEndpoints(redactedShards, waits, () -> providerNames));
     routes.addTaskRoutes(new TaskCommandEndpoints(shards, backend.gateway()));
     routes.addBulkRoutes(new BulkTaskEndpoints(shards));
     routes.addEffectRoutes(reads.effects(), new ResendEndpoints(shards));

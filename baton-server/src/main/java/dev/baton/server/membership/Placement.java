@@ -112,7 +112,9 @@ public record Placement(Membership membership) {
   /** Returns the voters of {@code shard} that are not moving away. */
   public List<String> listLeaderCandidates(int shard) {
     String sourceName = membership.getShards(shard).getMove().getSourceName();
-    return getReplicaNames(shard).stream().filter(name -> !name.equals(sourceName)).toList();
+    return sourceName.isEmpty()
+        ? getReplicaNames(shard)
+        : getReplicaNames(shard).stream().filter(name -> !name.equals(sourceName)).toList();
   }
 
   /** Does not count the source of a move as another voter than its target. */

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,6 +96,11 @@ public final class ClusterRouter implements ShardRouter {
                   return null;
                 });
     request.advance(parts.locator().findLeader(request.shard), parts.clock().getNanos());
+  }
+
+  @Override
+  public @Nullable String findNearbyAddress(int shard) {
+    return parts.locator().findRegionalAddress(shard);
   }
 
   /** Retries and times out the requests that are due. */

@@ -11,6 +11,11 @@ public interface ShardLocator {
   /** Returns the names of the shard's reachable replicas, the one in this region first. */
   List<String> listReachableReplicas(int shard);
 
+  /** See {@link ShardRouter#findNearbyAddress}. */
+  default @Nullable String findRegionalAddress(int shard) {
+    return null;
+  }
+
   default boolean isMajorityReachable(int shard) {
     return listReachableReplicas(shard).size() >= 2;
   }

@@ -5,9 +5,18 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reaches every shard from this server. Failures are reported as result codes. */
 public interface ShardRouter extends CommandRouter {
+  /**
+   * Returns the address of the shard's reachable replica in this region, unless that is this
+   * server.
+   */
+  default @Nullable String findNearbyAddress(int shard) {
+    return null;
+  }
+
   /** Does not block. Calls {@code callback} exactly once, on any thread. */
   void submitQuery(int shard, Query query, Consumer<QueryResult> callback);
 

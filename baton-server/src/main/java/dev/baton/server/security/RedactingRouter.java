@@ -11,6 +11,7 @@ import dev.baton.server.routing.ShardRouter;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes payloads from query results, for the observer role. Text and bytes pass only if their
@@ -57,6 +58,11 @@ public record RedactingRouter(ShardRouter delegate) implements ShardRouter {
       int shard, Query query, BooleanSupplier isAbandoned, Consumer<QueryResult> callback) {
     delegate.submitQuery(
         shard, query, isAbandoned, result -> callback.accept((QueryResult) redactMessage(result)));
+  }
+
+  @Override
+  public @Nullable String findNearbyAddress(int shard) {
+    return delegate.findNearbyAddress(shard);
   }
 
   @Override

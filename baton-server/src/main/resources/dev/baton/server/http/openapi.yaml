@@ -59,6 +59,10 @@ paths:
       parameters:
         - $ref: "#/components/parameters/TaskId"
         - $ref: "#/components/parameters/IncludePayloads"
+        - name: wait
+          in: query
+          description: Delays the reply by at most this duration, up to 60s, while the task is running or compensating.
+          schema: {type: string, example: 30s}
       responses:
         "200":
           description: The status.

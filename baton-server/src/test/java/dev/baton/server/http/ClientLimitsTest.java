@@ -217,6 +217,26 @@ class ClientLimitsTest {
   }
 
   @Test
+  void boundsWaitsAndReleasesThoseOfClosedConnections() throws Exception {
+    api =
+        new ApiFixture(
+            directory, Mode.INSECURE, new HttpLimits(3, 1, 1 << 20, LONG_TIMEOUT, LONG_TIMEOUT));
+    String request =
+        "GET /v1/tasks/trip?wait=%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+
+    openSocket(request.formatted("60s"));
+    await().atMost(WAIT_TIMEOUT).until(() -> !api.cluster.queries.isEmpty());
+    assertThat(readStatusLine(openSocket(request.formatted("1ms")))).contains("429");
+
+    sockets.getFirst().close();
+    await()
+        .atMost(WAIT_TIMEOUT)
+        .until(() -> readStatusLine(openSocket(request.formatted("1ms"))).contains("200"));
+    assertThat(readStatusLine(openSocket(request.formatted("61s")))).contains("400");
+    assertThat(readStatusLine(openSocket(request.formatted("soon")))).contains("400");
+  }
+
+  @Test
   void keepsAWorkerSessionUntilItsTokenIsRevoked() throws Exception {
     api =
         new ApiFixture(

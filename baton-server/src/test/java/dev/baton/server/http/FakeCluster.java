@@ -114,6 +114,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
           shard == 0
               ? result.setTasks(TaskPage.newBuilder().addTasks(snapshot.getSummary()))
               : result;
+      case GET_STOPS -> result.setCode(ResultCode.RESULT_CODE_OVERLOADED);
       case FIND_START -> result.setCode(ResultCode.RESULT_CODE_TASK_NOT_FOUND);
       case LIST_EFFECTS -> result.setEffects(listEffects(shard, query.getListEffects()));
       default -> {

@@ -25,11 +25,13 @@ public final class TaskDocuments {
     }
   }
 
+  public static boolean isActive(TaskSummary task) {
+    return task.getState() == TaskState.TASK_STATE_RUNNING
+        || task.getState() == TaskState.TASK_STATE_COMPENSATING;
+  }
+
   static String describeReason(TaskSummary task, StateChanged lastChange) {
-    boolean needsWorker =
-        task.getState() == TaskState.TASK_STATE_RUNNING
-            || task.getState() == TaskState.TASK_STATE_COMPENSATING;
-    if (needsWorker && !task.hasOwner()) {
+    if (isActive(task) && !task.hasOwner()) {
       return "Waiting for a worker: no worker offers type="
           + task.getType()
           + (task.getTypeVersion() == 0 ? "" : " type_version=" + task.getTypeVersion());

@@ -22,10 +22,12 @@ import dev.baton.protocol.GetTask;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.ShardHint;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.TaskHash;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.exchange.ApiException;
+import dev.baton.server.http.exchange.ApiRequest;
 import dev.baton.server.http.exchange.ErrorCode;
 import dev.baton.server.memory.MemoryBudget;
 import dev.baton.server.routing.ShardRouter;
@@ -51,6 +53,16 @@ public final class ShardClient {
   public ShardClient(ShardRouter router, int shardCount) {
     this.router = router;
     this.shardCount = shardCount;
+  }
+
+  /** Tells the client if another server of this region holds the task's shard. */
+  void addShardHint(ApiRequest request) {
+    int shard = getShard(request.getPathParameter("id"));
+    String address = router.findNearbyAddress(shard);
+    if (address != null) {
+      request.putReplyHeader(
+          ShardHint.HEADER_NAME, new ShardHint(address, shard, shardCount).formatHeader());
+    }
   }
 
   int getShardCount() {

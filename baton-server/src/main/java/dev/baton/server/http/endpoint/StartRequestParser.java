@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
-import dev.baton.protocol.Durations;
 import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StepRules;
@@ -106,12 +105,7 @@ final class StartRequestParser {
   }
 
   private static Duration parseTimeout(String text) {
-    Duration timeout;
-    try {
-      timeout = Durations.parseDuration(text);
-    } catch (IllegalArgumentException e) {
-      throw rejectRequest("timeout: " + e.getMessage());
-    }
+    Duration timeout = ApiRequest.parseDuration("timeout", text);
     if (timeout.isZero() || timeout.compareTo(StepRules.MAX_DURATION) > 0) {
       throw rejectRequest(
           "timeout=%s must be from 1ms to %dd".formatted(text, StepRules.MAX_DURATION.toDays()));

@@ -47,6 +47,7 @@ public final class TaskCommandEndpoints {
 
   public Future<ApiResponse> startTask(ApiRequest request) {
     String taskId = request.getPathParameter("id");
+    shards.addShardHint(request);
     StartRequestParser.ParsedStart start = startParser.parseRequest(taskId, request);
     Map<String, String> labels = start.command().getSpecification().getLabelsMap();
     return saveStart(start)
@@ -100,6 +101,7 @@ public final class TaskCommandEndpoints {
 
   public Future<ApiResponse> signalTask(ApiRequest request) {
     String taskId = request.getPathParameter("id");
+    shards.addShardHint(request);
     JsonPayload value = request.parsePayload();
     var signal =
         SignalTask.newBuilder()

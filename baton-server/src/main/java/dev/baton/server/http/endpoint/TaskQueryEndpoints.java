@@ -9,11 +9,13 @@ import dev.baton.protocol.TaskFilter;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskSummary;
 import dev.baton.server.http.document.TaskDocuments;
+import dev.baton.server.http.exchange.ApiException;
 import dev.baton.server.http.exchange.ApiRequest;
 import dev.baton.server.http.exchange.ApiResponse;
 import dev.baton.server.http.exchange.Offloading;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
@@ -29,18 +31,62 @@ public final class TaskQueryEndpoints {
           Comparator.comparingLong(TaskSummary::getStartedAtMillis).reversed(),
           TaskDocuments::writeSummary);
 
+  /** Below the idle timeout of a connection. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(60);
+
   private final ShardClient shards;
+  private final TaskWaits waits;
   private final StatusReader statusReader;
 
-  public TaskQueryEndpoints(ShardClient shards) {
+  public TaskQueryEndpoints(ShardClient shards, TaskWaits waits) {
     this.shards = shards;
+    this.waits = waits;
     this.statusReader = new StatusReader(shards);
   }
 
   public Future<ApiResponse> getStatus(ApiRequest request) {
+    String taskId = request.getPathParameter("id");
+    shards.addShardHint(request);
+    boolean includePayloads = request.includesPayloads();
+    Duration timeout = parseWait(request.getQueryValue("wait", ""));
+    if (timeout.isZero()) {
+      return readStatus(request, taskId, includePayloads);
+    }
+    return waits
+        .awaitStop(request, taskId, timeout, () -> checkHasStopped(request, taskId))
+        .compose(
+            _ -> {
+              request.checkToken();
+              return readStatus(request, taskId, includePayloads);
+            });
+  }
+
+  private Future<ApiResponse> readStatus(
+      ApiRequest request, String taskId, boolean includePayloads) {
     return statusReader
-        .readStatus(request.getPathParameter("id"), request.includesPayloads(), request.getMemory())
+        .readStatus(taskId, includePayloads, request.getMemory())
         .map(document -> new ApiResponse.Complete(200, APPLICATION_JSON, document));
+  }
+
+  /** Reads no event, and so nothing from the disk for a live task. */
+  private Future<Boolean> checkHasStopped(ApiRequest request, String taskId) {
+    var read =
+        GetTask.newBuilder()
+            .setTaskId(taskId)
+            .setFirstSequence(Integer.MAX_VALUE)
+            .setOmitUnresolvedEffects(true);
+    return new HistoryPager(shards, request.getMemory(), read, /* allowStale= */ false)
+        .collectPages(_ -> Future.succeededFuture(), () -> 0)
+        .map(task -> !TaskDocuments.isActive(task.getSummary()));
+  }
+
+  private static Duration parseWait(String text) {
+    Duration timeout = text.isEmpty() ? Duration.ZERO : ApiRequest.parseDuration("wait", text);
+    if (timeout.compareTo(MAX_WAIT) > 0) {
+      throw ApiException.rejectRequest(
+          "wait=%s must be at most %ds".formatted(text, MAX_WAIT.toSeconds()));
+    }
+    return timeout;
   }
 
   /** Concatenated Protobuf messages are one message, here a {@link TaskSnapshot}. */

@@ -7,21 +7,31 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.Durations;
 import dev.baton.server.http.document.EnumNames;
 import dev.baton.server.security.Principal;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 
 /** An authorized request with its body. Methods throw {@link ApiException} for invalid values. */
 public final class ApiRequest {
   private final RoutingContext context;
+  private final AccessControl access;
   private final Principal principal;
   private final byte[] body;
   private final RequestMemory memory;
 
-  ApiRequest(RoutingContext context, Principal principal, byte[] body, RequestMemory memory) {
+  ApiRequest(
+      RoutingContext context,
+      AccessControl access,
+      Principal principal,
+      byte[] body,
+      RequestMemory memory) {
     this.context = context;
+    this.access = access;
     this.principal = principal;
     this.body = body;
     this.memory = memory;
@@ -29,6 +39,27 @@ public final class ApiRequest {
 
   public RequestMemory getMemory() {
     return memory;
+  }
+
+  /** Returns whether no other request can use the connection until this one is answered. */
+  public boolean occupiesConnection() {
+    return context.request().version() != HttpVersion.HTTP_2;
+  }
+
+  /** {@code listener} runs when the reply has ended or the client has disconnected. */
+  public void addEndListener(Runnable listener) {
+    context.addEndHandler(_ -> listener.run());
+  }
+
+  /** Throws if the request's token has been revoked or changed since its authorization. */
+  public void checkToken() {
+    if (!access.createRevocationCheck(context.request(), principal).getAsBoolean()) {
+      throw new ApiException(ErrorCode.UNAUTHENTICATED, "The token was revoked");
+    }
+  }
+
+  public void putReplyHeader(String name, String value) {
+    context.response().putHeader(name, value);
   }
 
   public Principal getPrincipal() {
@@ -122,6 +153,14 @@ public final class ApiRequest {
       throw rejectChoice(name, text, names.listNames());
     }
     return constant;
+  }
+
+  public static Duration parseDuration(String name, String text) {
+    try {
+      return Durations.parseDuration(text);
+    } catch (IllegalArgumentException e) {
+      throw ApiException.rejectRequest(name + ": " + e.getMessage());
+    }
   }
 
   public static int parseInteger(String name, String text, int minimum, int maximum) {

@@ -23,4 +23,22 @@ public record HttpLimits(
           MemoryBudget.DEFAULT_CAPACITY_BYTES,
           Duration.ofSeconds(30),
           Duration.ofSeconds(75));
+
+  private static final int WAITS_PER_CONNECTION = 10;
+
+  /** Keeps the waiting requests below an eighth of the heap. */
+  private static final long HEAP_BYTES_PER_WAIT = 32 << 10;
+
+  /** Returns the limit of requests that wait for a task. */
+  public int getMaxWaitCount() {
+    return (int)
+        Math.min(
+            (long) WAITS_PER_CONNECTION * maxConnectionCount,
+            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WAIT);
+  }
+
+  /** Returns how many waiting requests may each occupy a connection, as in HTTP/1.1. */
+  public int getMaxWaitingConnectionCount() {
+    return maxConnectionCount / 2;
+  }
 }

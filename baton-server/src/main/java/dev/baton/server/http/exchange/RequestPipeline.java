@@ -169,7 +169,7 @@ public final class RequestPipeline {
   private Future<ApiResponse> callEndpoint(
       RoutingContext context, Principal principal, RequestMemory memory, Endpoint endpoint) {
     if (context.request().method().equals(HttpMethod.GET)) {
-      return endpoint.serveRequest(new ApiRequest(context, principal, EMPTY_BODY, memory));
+      return endpoint.serveRequest(new ApiRequest(context, access, principal, EMPTY_BODY, memory));
     }
     Future<byte[]> receivedBody =
         new BodyReader(memory).readBody(context, limits.transferTimeout());
@@ -179,7 +179,9 @@ public final class RequestPipeline {
             body ->
                 Offloading.processBody(
                     body.length,
-                    () -> endpoint.serveRequest(new ApiRequest(context, principal, body, memory))))
+                    () ->
+                        endpoint.serveRequest(
+                            new ApiRequest(context, access, principal, body, memory))))
         .compose(response -> response);
   }
 
