@@ -10,7 +10,8 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Runs one {@code baton} process for each operation, with text output. */
-final class CliInterface implements UserInterface.Client, UserInterface.Operator {
+final class CliInterface
+    implements UserInterface.Client, UserInterface.Operator, UserInterface.BulkRepairer {
   private final LocalCluster cluster;
   private List<String> listedEffectKeys = List.of();
 
@@ -67,6 +68,26 @@ final class CliInterface implements UserInterface.Client, UserInterface.Operator
   public void resolveListedEffects() throws Exception {
     String keys = String.join("\n", listedEffectKeys);
     runCommand(keys, "effect", "resolve", "@-", "--outcome=succeeded", "--reason=benchmark");
+  }
+
+  @Override
+  public void skipCompensation(String taskId, String stepName) throws Exception {
+    runCommand("", "task", "skip-compensation", taskId, stepName, "--reason=benchmark");
+  }
+
+  @Override
+  public void resendEffect(String effectKey) throws Exception {
+    runCommand("", "effect", "resend", effectKey, "--attempt=1", "--reason=benchmark");
+  }
+
+  @Override
+  public void resetTask(String taskId, String stepName) throws Exception {
+    runCommand("", "task", "reset", taskId, "--step=" + stepName, "--reason=benchmark");
+  }
+
+  @Override
+  public void changeAllTasks(String action, String type) throws Exception {
+    runCommand("", "task", action + "-all", "--type=" + type, "--yes", "--reason=benchmark");
   }
 
   private TaskRead createRead(String subcommand, String stepLineRegex) {

@@ -2,7 +2,9 @@ package dev.baton.benchmarks.features;
 
 import com.google.common.collect.Sets;
 import dev.baton.harness.system.ResourceScope;
+import dev.baton.sdk.BatonClient;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +25,8 @@ public final class FeatureBenchmark implements Callable<Void> {
     REPLAY,
     LOAD,
     BACKLOG,
+    REPAIR,
+    WAITS,
     FINISHED,
     LIVE
   }
@@ -50,6 +54,18 @@ public final class FeatureBenchmark implements Callable<Void> {
 
   @Option(names = "--effects", split = ",", description = "backlog: unresolved effect counts.")
   private List<Integer> effectCounts = List.of(300, 3_000, 30_000);
+
+  @Option(names = "--steps", split = ",", description = "repair: the step counts of a task.")
+  private List<Integer> stepCounts = List.of(7, 430, 9_700);
+
+  @Option(
+      names = "--bulk-tasks",
+      split = ",",
+      description = "repair: the task counts of a bulk action.")
+  private List<Integer> bulkTaskCounts = List.of(70, 4_300);
+
+  @Option(names = "--waits", split = ",", description = "waits: the numbers of waiting clients.")
+  private List<Integer> waitCounts = List.of(100, 10_000);
 
   @Option(names = "--finished-tasks", split = ",", description = "finished: task counts.")
   private List<Integer> finishedTaskCounts = List.of(10_000, 100_000);
@@ -79,7 +95,7 @@ public final class FeatureBenchmark implements Callable<Void> {
   @Override
   public Void call() throws Exception {
     // The groups that vary the number of stored tasks each need an empty cluster.
-    Set<Group> isolatedGroups = EnumSet.of(Group.FINISHED, Group.LIVE);
+    Set<Group> isolatedGroups = EnumSet.of(Group.WAITS, Group.FINISHED, Group.LIVE);
     Set<Group> selectedGroups = EnumSet.copyOf(groups);
     runOnNewCluster(Sets.difference(selectedGroups, isolatedGroups));
     for (Group group : Sets.intersection(selectedGroups, isolatedGroups)) {
@@ -110,6 +126,25 @@ public final class FeatureBenchmark implements Callable<Void> {
       case REPLAY -> new ReplayBenchmark(environment, repeatCount).measureShapes(shapes);
       case LOAD -> new LoadBenchmark(environment, requestCount).measureRounds(repeatCount);
       case BACKLOG -> new BacklogBenchmark(environment).measureCounts(effectCounts);
+      case REPAIR -> {
+        try (var client = new BatonClient(environment.cluster().createEndpoint("client"))) {
+          var benchmark = new RepairBenchmark(environment, client, repeatCount);
+          benchmark.measureBulkActions(bulkTaskCounts);
+          environment.timings().flushTable();
+          benchmark.measureStepCounts(stepCounts);
+        }
+      }
+      case WAITS -> {
+        try (var resources = new ResourceScope()) {
+          List<BatonClient> clients = new ArrayList<>();
+          for (int index = 0; index < environment.cluster().getServers().size(); index++) {
+            clients.add(
+                resources.register(
+                    new BatonClient(environment.cluster().createEndpoint("client", index))));
+          }
+          new WaitBenchmark(environment, clients).measureCounts(waitCounts);
+        }
+      }
       case FINISHED ->
           new TaskCountBenchmark(environment, TaskCountBenchmark.Population.FINISHED, repeatCount)
               .measureCounts(finishedTaskCounts);

@@ -25,7 +25,8 @@ import java.util.Map;
 import java.util.Set;
 
 /** Calls the first server's HTTP API over HTTP/2. */
-final class HttpInterface implements UserInterface.Client, UserInterface.Operator {
+final class HttpInterface
+    implements UserInterface.Client, UserInterface.Operator, UserInterface.BulkRepairer {
   private static final int CONNECTION_COUNT = 8;
   private static final Set<Integer> RETRYABLE_STATUS_CODES = Set.of(429, 503);
 
@@ -132,6 +133,36 @@ final class HttpInterface implements UserInterface.Client, UserInterface.Operato
       Buffer reply = sendRequest(HttpMethod.POST, "/v1/effects/outcomes", body.encode());
       checkState(!reply.toString().contains("\"saved\":false"), "A resolution failed: %s", reply);
     }
+  }
+
+  @Override
+  public void skipCompensation(String taskId, String stepName) throws Exception {
+    postAction("/v1/tasks/%s/compensations/%s/skip".formatted(taskId, stepName), JsonObject.of());
+  }
+
+  @Override
+  public void resendEffect(String effectKey) throws Exception {
+    postAction("/v1/effects/" + effectKey + "/resend", JsonObject.of("attempt", 1));
+  }
+
+  @Override
+  public void resetTask(String taskId, String stepName) throws Exception {
+    postAction("/v1/tasks/" + taskId + "/reset", JsonObject.of("step", stepName));
+  }
+
+  @Override
+  public void changeAllTasks(String action, String type) throws Exception {
+    String token = null;
+    do {
+      var body =
+          JsonObject.of(
+              "filter", JsonObject.of("type", type), "dry_run", false, "page_token", token);
+      token = postAction("/v1/bulk/" + action, body).toJsonObject().getString("next_page_token");
+    } while (token != null);
+  }
+
+  private Buffer postAction(String target, JsonObject body) throws Exception {
+    return sendRequest(HttpMethod.POST, target, body.put("reason", "benchmark").encode());
   }
 
   byte[] exportHistory(String taskId) throws Exception {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -79,7 +80,13 @@ final class LocalCluster implements AutoCloseable {
   }
 
   ClusterEndpoint createEndpoint(String role) throws IOException {
-    return ClusterEndpoint.of(serverUrls).withCaFile(getCaFile()).withToken(readToken(role));
+    return createEndpoint(role, 0);
+  }
+
+  ClusterEndpoint createEndpoint(String role, int nearestIndex) throws IOException {
+    List<String> urls = new ArrayList<>(serverUrls);
+    Collections.rotate(urls, -nearestIndex);
+    return ClusterEndpoint.of(urls).withCaFile(getCaFile()).withToken(readToken(role));
   }
 
   List<String> createCommand(String... arguments) {

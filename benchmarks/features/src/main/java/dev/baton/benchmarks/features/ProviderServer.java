@@ -21,6 +21,8 @@ final class ProviderServer {
   /** Is answered by {@link #failHeldCalls}. */
   static final String HOLD_PATH = "/hold";
 
+  static final String DECLINE_PATH = "/decline";
+
   private final Queue<HttpServerResponse> heldResponses = new LinkedBlockingQueue<>();
   private final HttpServer server;
 
@@ -54,6 +56,8 @@ final class ProviderServer {
         _ -> {
           if (request.path().equals(HOLD_PATH)) {
             heldResponses.add(request.response());
+          } else if (request.path().equals(DECLINE_PATH)) {
+            request.response().setStatusCode(402).end();
           } else {
             int byteCount = Integer.parseInt(request.path().substring(REPLY_PATH.length()));
             request.response().end(TaskShape.createPayload(byteCount));

@@ -7,11 +7,11 @@ import java.io.IOException;
 import java.util.Map;
 
 /** Calls the first server through {@link BatonClient}. */
-final class SdkInterface implements UserInterface.Client, AutoCloseable {
+final class SdkInterface implements UserInterface.Client, UserInterface.Repairer, AutoCloseable {
   private final BatonClient client;
 
   SdkInterface(LocalCluster cluster) throws IOException {
-    client = new BatonClient(cluster.createEndpoint("client"));
+    client = new BatonClient(cluster.createEndpoint("operator"));
   }
 
   @Override
@@ -41,6 +41,16 @@ final class SdkInterface implements UserInterface.Client, AutoCloseable {
   @Override
   public void cancelTask(String taskId) throws InterruptedException {
     client.cancelTask(taskId);
+  }
+
+  @Override
+  public void skipCompensation(String taskId, String stepName) throws InterruptedException {
+    client.skipCompensation(taskId, stepName, "benchmark");
+  }
+
+  @Override
+  public void resendEffect(String effectKey) throws InterruptedException {
+    client.resendEffect(effectKey, 1, "benchmark");
   }
 
   @Override

@@ -38,6 +38,22 @@ interface UserInterface {
     void resolveListedEffects() throws Exception;
   }
 
+  /** An interface for decisions about one effect. */
+  interface Repairer extends UserInterface {
+    void skipCompensation(String taskId, String stepName) throws Exception;
+
+    /** Permits the second attempt. */
+    void resendEffect(String effectKey) throws Exception;
+  }
+
+  /** An interface that also resets tasks and changes them in bulk. */
+  interface BulkRepairer extends Repairer {
+    void resetTask(String taskId, String stepName) throws Exception;
+
+    /** {@code action} is retry, cancel or terminate. */
+    void changeAllTasks(String action, String type) throws Exception;
+  }
+
   String getName();
 
   /** Returns the reads by feature name, in the order in which they are measured. */
