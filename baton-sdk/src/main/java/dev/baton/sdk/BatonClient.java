@@ -168,8 +168,7 @@ public final class BatonClient implements AutoCloseable {
     TaskStatus status = httpClient.awaitStop(createTaskPath(taskId), timeout);
     return switch (status.state()) {
       case "completed" -> {
-        byte[] document =
-            httpClient.sendRequest("GET", createTaskPath(taskId), ByteString.EMPTY).body();
+        byte[] document = httpClient.sendQueuedRead(createTaskPath(taskId)).body();
         yield Payloads.decodeValue(TaskResults.extractResult(document), resultType);
       }
       case "running", "compensating" ->

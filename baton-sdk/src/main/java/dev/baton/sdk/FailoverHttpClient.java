@@ -24,7 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends idempotent API requests until a server gives a definite reply. {@link FailoverRequest}
@@ -33,6 +35,7 @@ import java.util.function.LongSupplier;
 public final class FailoverHttpClient implements AutoCloseable {
   private static final String TASK_PATH_PREFIX = "/v1/tasks/";
   private static final Set<String> ACTIVE_STATES = Set.of("running", "compensating");
+  private static final int MAX_QUEUED_READ_CONCURRENCY = 128;
   private static final long MAX_WAIT_MILLIS = 30_000;
   private static final long MIN_POLL_INTERVAL_MILLIS = 20;
   private static final long MAX_POLL_INTERVAL_MILLIS = 1_000;
@@ -42,7 +45,9 @@ public final class FailoverHttpClient implements AutoCloseable {
   private final HttpClient httpClient;
   private final FailoverPolicy policy;
   private final ShardRoutes routes;
-  private final LongPolls longPolls;
+  private final List<LongPolls> longPolls;
+  private final Semaphore readPermits =
+      new Semaphore(MAX_QUEUED_READ_CONCURRENCY, /* fair= */ true);
 
   public FailoverHttpClient(ClusterEndpoint endpoint, Duration retryTimeout) {
     this(
@@ -57,7 +62,10 @@ public final class FailoverHttpClient implements AutoCloseable {
     httpClient = endpoint.createHttpClientBuilder().build();
     this.policy = policy;
     routes = new ShardRoutes(endpoint.getServerUrls());
-    longPolls = new LongPolls(httpClient, endpoint);
+    longPolls =
+        endpoint.getServerUrls().stream()
+            .map(url -> new LongPolls(httpClient, endpoint, url))
+            .toList();
   }
 
   /**
@@ -123,22 +131,55 @@ public final class FailoverHttpClient implements AutoCloseable {
     }
   }
 
+  /**
+   * For the reads around a wait, of which very many can be due at once. Each open one needs a
+   * connection.
+   */
+  HttpResponse<byte[]> sendQueuedRead(String path) throws InterruptedException {
+    if (!readPermits.tryAcquire(NANOSECONDS.convert(retryTimeout), NANOSECONDS)) {
+      throw new BatonException(
+          BatonException.UNAVAILABLE,
+          "GET %s was queued behind other reads for %s".formatted(path, retryTimeout),
+          null);
+    }
+    try {
+      return sendRequest("GET", path, ByteString.EMPTY);
+    } finally {
+      readPermits.release();
+    }
+  }
+
   private TaskStatus fetchStatus(String path, long waitMillis) throws InterruptedException {
-    int preferredIndex = findPreferredServer(path);
-    HttpResponse<byte[]> response =
-        waitMillis <= 0
-            ? null
-            : longPolls.trySendRequest(
-                endpoint.getServerUrls().get(policy.selectServer(preferredIndex)),
-                path + "&wait=" + waitMillis + "ms",
-                FailoverRequest.FAILOVER_DELAY.plusMillis(waitMillis));
-    if (response != null && response.statusCode() == HttpURLConnection.HTTP_OK) {
-      recordHint(response, preferredIndex);
-    } else {
-      response = sendRequest("GET", path, ByteString.EMPTY);
+    HttpResponse<byte[]> response = trySendWait(path, waitMillis);
+    if (response == null || response.statusCode() != HttpURLConnection.HTTP_OK) {
+      response = sendQueuedRead(path);
     }
     return JsonCodec.ENVELOPE.readValue(
         UnsafeByteOperations.unsafeWrap(response.body()), TaskStatus.class);
+  }
+
+  /** Returns the reply of the first server that is available, or null. */
+  private @Nullable HttpResponse<byte[]> trySendWait(String path, long waitMillis)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    int preferredIndex = findPreferredServer(path);
+    for (int serverIndex : policy.listServers(preferredIndex)) {
+      long remainingMillis = waitMillis - NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      if (remainingMillis <= 0) {
+        break;
+      }
+      HttpResponse<byte[]> response =
+          longPolls
+              .get(serverIndex)
+              .trySendRequest(
+                  path + "&wait=" + remainingMillis + "ms",
+                  FailoverRequest.FAILOVER_DELAY.plusMillis(remainingMillis));
+      if (response != null && response.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE) {
+        recordHint(response, preferredIndex);
+        return response;
+      }
+    }
+    return null;
   }
 
   private int findPreferredServer(String path) {
@@ -170,6 +211,7 @@ public final class FailoverHttpClient implements AutoCloseable {
 
   @Override
   public void close() {
+    longPolls.forEach(LongPolls::close);
     httpClient.shutdownNow();
   }
 }

@@ -8,81 +8,132 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends requests that a server holds. A lost server closes no connection, so all open requests at a
- * server share a periodic check of its readiness. Thread-safe.
+ * Sends requests that one server holds. With TLS they share HTTP/2 connections. A lost server
+ * closes no connection, so the requests of each share a periodic check of its readiness.
+ * Thread-safe.
  */
-final class LongPolls {
+final class LongPolls implements AutoCloseable {
   /** Also the timeout of a check. */
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
-  private record Check(long sentAtNanos, CompletableFuture<Boolean> isReady) {}
+  /**
+   * Below a server's limit of streams. An {@link HttpClient} with a full connection would open a
+   * new one for each request until the first handshake has ended.
+   */
+  private static final int MAX_REQUESTS_PER_CLIENT = 1_000;
 
-  private final HttpClient httpClient;
+  /** The requests of one {@link HttpClient}. Guarded by the enclosing instance. */
+  private static final class Group {
+    final HttpClient httpClient;
+    int requestCount;
+    @Nullable CompletableFuture<Boolean> check;
+    long checkedAtNanos;
+
+    Group(HttpClient httpClient) {
+      this.httpClient = httpClient;
+    }
+  }
+
   private final ClusterEndpoint endpoint;
-  private final Map<URI, Check> checksByServer = new ConcurrentHashMap<>();
+  private final URI serverUrl;
 
-  LongPolls(HttpClient httpClient, ClusterEndpoint endpoint) {
-    this.httpClient = httpClient;
+  /** The first has the client that other requests use too. */
+  private final List<Group> groups = new ArrayList<>();
+
+  LongPolls(HttpClient sharedClient, ClusterEndpoint endpoint, URI serverUrl) {
     this.endpoint = endpoint;
+    this.serverUrl = serverUrl;
+    groups.add(new Group(sharedClient));
   }
 
   /** Makes one attempt, and returns null after any failure or once the server is not ready. */
-  @Nullable HttpResponse<byte[]> trySendRequest(URI serverUrl, String path, Duration timeout)
+  @Nullable HttpResponse<byte[]> trySendRequest(String path, Duration timeout)
       throws InterruptedException {
+    Group group;
+    CompletableFuture<Boolean> isConnected;
+    synchronized (this) {
+      group = selectGroup();
+      isConnected =
+          ++group.requestCount == 1 ? CompletableFuture.completedFuture(true) : getCheck(group);
+    }
+    try {
+      return isConnected.get() ? awaitResponse(group, path, timeout) : null;
+    } catch (ExecutionException e) {
+      return null;
+    } finally {
+      leaveGroup(group);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    groups.forEach(group -> group.httpClient.shutdownNow());
+  }
+
+  private @Nullable HttpResponse<byte[]> awaitResponse(Group group, String path, Duration timeout)
+      throws InterruptedException, ExecutionException {
     long startNanos = System.nanoTime();
     CompletableFuture<HttpResponse<byte[]>> response =
-        httpClient.sendAsync(
-            buildRequest(serverUrl, path, timeout), HttpResponse.BodyHandlers.ofByteArray());
+        group.httpClient.sendAsync(
+            buildRequest(path, timeout), HttpResponse.BodyHandlers.ofByteArray());
     try {
       while (System.nanoTime() - startNanos < timeout.toNanos()) {
         try {
           return response.get(CHECK_INTERVAL.toNanos(), NANOSECONDS);
         } catch (TimeoutException e) {
-          CompletableFuture<Boolean> isReady = getCheck(serverUrl).isReady();
-          if (CompletableFuture.anyOf(response, isReady).get().equals(false)) {
+          if (CompletableFuture.anyOf(response, getCheck(group)).get().equals(false)) {
             return null;
           }
         }
       }
-      return null;
-    } catch (ExecutionException e) {
       return null;
     } finally {
       response.cancel(true);
     }
   }
 
-  private Check getCheck(URI serverUrl) {
-    return checksByServer.compute(
-        serverUrl,
-        (unused, check) ->
-            check != null && System.nanoTime() - check.sentAtNanos() < CHECK_INTERVAL.toNanos()
-                ? check
-                : startCheck(serverUrl));
+  private synchronized Group selectGroup() {
+    for (Group group : groups) {
+      if (group.requestCount < MAX_REQUESTS_PER_CLIENT) {
+        return group;
+      }
+    }
+    groups.add(new Group(endpoint.createHttpClientBuilder().build()));
+    return groups.getLast();
   }
 
-  private Check startCheck(URI serverUrl) {
-    return new Check(
-        System.nanoTime(),
-        httpClient
-            .sendAsync(
-                buildRequest(serverUrl, "/readyz", CHECK_INTERVAL),
-                HttpResponse.BodyHandlers.discarding())
-            .thenApply(response -> response.statusCode() == HttpURLConnection.HTTP_OK)
-            .completeOnTimeout(false, CHECK_INTERVAL.toNanos(), NANOSECONDS)
-            .exceptionally(failure -> false));
+  private synchronized void leaveGroup(Group group) {
+    if (--group.requestCount == 0 && !group.equals(groups.getFirst())) {
+      groups.remove(group);
+      group.httpClient.shutdownNow();
+    }
   }
 
-  /** With TLS, the requests share HTTP/2 connections. */
-  private HttpRequest buildRequest(URI serverUrl, String path, Duration timeout) {
+  private synchronized CompletableFuture<Boolean> getCheck(Group group) {
+    if (group.check == null
+        || System.nanoTime() - group.checkedAtNanos >= CHECK_INTERVAL.toNanos()) {
+      group.checkedAtNanos = System.nanoTime();
+      group.check =
+          group
+              .httpClient
+              .sendAsync(
+                  buildRequest("/readyz", CHECK_INTERVAL), HttpResponse.BodyHandlers.discarding())
+              .thenApply(response -> response.statusCode() == HttpURLConnection.HTTP_OK)
+              .completeOnTimeout(false, CHECK_INTERVAL.toNanos(), NANOSECONDS)
+              .exceptionally(failure -> false);
+    }
+    return group.check;
+  }
+
+  private HttpRequest buildRequest(String path, Duration timeout) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(serverUrl + path))
             .version(

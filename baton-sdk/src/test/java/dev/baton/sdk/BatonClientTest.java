@@ -433,7 +433,8 @@ class BatonClientTest extends ServerFixture {
       assertThat(client.awaitResult("trip", Integer.class, Duration.ofDays(1))).isEqualTo(1);
     }
 
-    assertThat(requests).first().isEqualTo("/v1/tasks/trip?include_payloads=false&wait=30000ms");
+    assertThat(requests.iterator().next())
+        .startsWith("/v1/tasks/trip?include_payloads=false&wait=");
   }
 
   @ParameterizedTest

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,13 +47,14 @@ public final class FailoverPolicy {
     retryBudget = new RetryBudget(nowNanos);
   }
 
-  /** Returns the server that a request tries first, unless it is a probe. */
-  public synchronized int selectServer(int preferredIndex) {
-    return Collections.min(
-        listServers(preferredIndex), Comparator.comparing(index -> servers.get(index).isAvoided));
+  /** Returns the preferred server and then the others, but the avoided ones last. */
+  public synchronized List<Integer> listServers(int preferredIndex) {
+    List<Integer> indexes = new ArrayList<>(listNearestFirst(preferredIndex));
+    indexes.sort(Comparator.comparing(index -> servers.get(index).isAvoided));
+    return indexes;
   }
 
-  private List<Integer> listServers(int preferredIndex) {
+  private List<Integer> listNearestFirst(int preferredIndex) {
     return IntStream.concat(
             IntStream.of(preferredIndex),
             IntStream.range(0, servers.size()).filter(index -> index != preferredIndex))
@@ -65,9 +65,8 @@ public final class FailoverPolicy {
   /** Avoided servers come last, except for one probe in each interval. */
   synchronized ServerOrder orderServers(int preferredIndex, long nowNanos) {
     retryBudget.recordRequest();
-    List<Integer> nearestFirst = listServers(preferredIndex);
-    List<Integer> indexes = new ArrayList<>(nearestFirst);
-    indexes.sort(Comparator.comparing(index -> servers.get(index).isAvoided));
+    List<Integer> nearestFirst = listNearestFirst(preferredIndex);
+    List<Integer> indexes = listServers(preferredIndex);
     for (int index : nearestFirst.subList(0, nearestFirst.indexOf(indexes.getFirst()))) {
       Server nearerServer = servers.get(index);
       if (nowNanos - nearerServer.lastProbeNanos >= PROBE_INTERVAL_NANOS) {
