@@ -1,9 +1,7 @@
 package dev.baton.server.http.document;
 
-import static java.time.ZoneOffset.UTC;
-import static java.util.concurrent.TimeUnit.MINUTES;
-
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.google.protobuf.ByteString;
@@ -13,8 +11,6 @@ import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.time.Instant;
-import java.time.LocalDateTime;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,10 +57,18 @@ public final class JsonOutput extends JsonGeneratorDelegate {
     return buffer;
   }
 
-  static ByteString renderValue(Content value) {
-    Buffer output = Buffer.buffer(DEFAULT_CAPACITY_BYTES);
-    writeDocument(output, value);
-    return UnsafeByteOperations.unsafeWrap(output.getBytes());
+  /** Returns a generator for several calls of {@link #renderValue}. */
+  static JsonOutput createForValues(int capacityBytes) throws IOException {
+    var json = new JsonOutput(Buffer.buffer(capacityBytes));
+    json.setRootValueSeparator(null);
+    return json;
+  }
+
+  ByteString renderValue(Content value) throws IOException {
+    int startOffset = output.length();
+    value.writeContent(this);
+    flush();
+    return UnsafeByteOperations.unsafeWrap(output.getBytes(startOffset, output.length()));
   }
 
   private static void writeDocument(Buffer output, Content value) {
@@ -119,6 +123,14 @@ public final class JsonOutput extends JsonGeneratorDelegate {
     }
   }
 
+  /** For the fields of steps, which are most of what the API renders. */
+  void writeOptionalText(SerializableString name, String text) throws IOException {
+    if (!text.isEmpty()) {
+      writeFieldName(name);
+      writeString(text);
+    }
+  }
+
   public void writeOptionalNumber(String name, long number) throws IOException {
     if (number != 0) {
       writeNumberField(name, number);
@@ -127,16 +139,10 @@ public final class JsonOutput extends JsonGeneratorDelegate {
 
   void writeOptionalTime(String name, long epochMillis) throws IOException {
     if (epochMillis != 0) {
-      writeStringField(name, formatTime(epochMillis));
+      byte[] time = Timestamps.formatTime(epochMillis);
+      writeFieldName(name);
+      writeRawUTF8String(time, 0, time.length);
     }
-  }
-
-  /** Returns the text of {@link Instant#toString}, without the cost of its DateTimeFormatter. */
-  static String formatTime(long epochMillis) {
-    Instant instant = Instant.ofEpochMilli(epochMillis);
-    var time = LocalDateTime.ofEpochSecond(instant.getEpochSecond(), instant.getNano(), UTC);
-    boolean omitsSeconds = epochMillis % MINUTES.toMillis(1) == 0;
-    return time + (omitsSeconds ? ":00Z" : "Z");
   }
 
   /** Embeds {@code json}, which this API has validated. */

@@ -1,5 +1,7 @@
 package dev.baton.server.http.document;
 
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
 import dev.baton.protocol.Interruption;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ProviderResponse;
@@ -13,19 +15,27 @@ import java.io.IOException;
 
 /** The fields of a step that the status document and the events share. */
 final class StepFields {
+  private static final SerializableString NAME = new SerializedString("name");
+  private static final SerializableString KIND = new SerializedString("kind");
+  private static final SerializableString EFFECT_KEY = new SerializedString("effect_key");
+  private static final SerializableString PROVIDER = new SerializedString("provider");
+  private static final SerializableString METHOD = new SerializedString("method");
+  private static final SerializableString PATH = new SerializedString("path");
+  private static final SerializableString SIGNAL = new SerializedString("signal");
+  private static final SerializableString OUTCOME = new SerializedString("outcome");
+
   private StepFields() {}
 
   static void writeDefinition(JsonOutput json, StepScheduled step) throws IOException {
     StepDefinition definition = step.getDefinition();
     ProviderRequest request = definition.getRequest();
-    json.writeStringField("name", definition.getName());
-    json.writeStringField(
-        "kind", EnumNames.STEP_KINDS.getName(StepRules.getPublicKind(definition)));
-    json.writeOptionalText("effect_key", step.getEffectKey());
-    json.writeOptionalText("provider", request.getProvider());
-    json.writeOptionalText("method", request.getMethod());
-    json.writeOptionalText("path", request.getPath());
-    json.writeOptionalText("signal", definition.getSignalName());
+    json.writeOptionalText(NAME, definition.getName());
+    json.writeOptionalText(KIND, EnumNames.STEP_KINDS.getName(StepRules.getPublicKind(definition)));
+    json.writeOptionalText(EFFECT_KEY, step.getEffectKey());
+    json.writeOptionalText(PROVIDER, request.getProvider());
+    json.writeOptionalText(METHOD, request.getMethod());
+    json.writeOptionalText(PATH, request.getPath());
+    json.writeOptionalText(SIGNAL, definition.getSignalName());
     if (definition.hasDurationMillis()) {
       json.writeNumberField("duration_ms", definition.getDurationMillis());
     }
@@ -41,7 +51,7 @@ final class StepFields {
     json.writeOptionalNumber("attempt_count", completion.getAttemptCount());
     json.writeAttribution("resolved_by", completion.getAttribution());
     json.writeObjectFieldStart("result");
-    json.writeStringField("outcome", EnumNames.OUTCOMES.getName(result.getOutcome()));
+    json.writeOptionalText(OUTCOME, EnumNames.OUTCOMES.getName(result.getOutcome()));
     if (result.getInterruption() != Interruption.INTERRUPTION_NONE) {
       json.writeStringField(
           "interruption", EnumNames.INTERRUPTIONS.getName(result.getInterruption()));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +16,7 @@ record StepList(boolean includePayloads, List<Entry> entries) {
   /** Estimates an open step's objects and its JSON, without payloads. */
   private static final int OPEN_STEP_OVERHEAD_BYTES = 400;
 
+  private static final int RENDERED_BYTES_PER_EVENT = 200;
   private static final int RENDERED_STEP_OVERHEAD_BYTES = 80;
   private static final ByteString CONFLICTED_SUFFIX =
       ByteString.copyFromUtf8(",\"conflicted\":true}");
@@ -38,6 +40,14 @@ record StepList(boolean includePayloads, List<Entry> entries) {
   }
 
   StepList applyEvents(List<HistoryEvent> events) {
+    try (var json = JsonOutput.createForValues(events.size() * RENDERED_BYTES_PER_EVENT)) {
+      return applyEvents(events, json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private StepList applyEvents(List<HistoryEvent> events, JsonOutput json) throws IOException {
     List<Entry> steps = new ArrayList<>(entries);
     for (HistoryEvent event : events) {
       int stepIndex = EventDocuments.getStepIndex(event);
@@ -48,7 +58,7 @@ record StepList(boolean includePayloads, List<Entry> entries) {
             .subList(event.getStepsDiscarded().getFirstStepIndex(), steps.size())
             .replaceAll(StepList::markDiscarded);
       } else if (stepIndex >= 0) {
-        steps.set(stepIndex, applyEvent(steps.get(stepIndex), event));
+        steps.set(stepIndex, applyEvent(steps.get(stepIndex), event, json));
       }
     }
     return new StepList(includePayloads, steps);
@@ -88,11 +98,10 @@ record StepList(boolean includePayloads, List<Entry> entries) {
     json.writeEndArray();
   }
 
-  private Entry applyEvent(Entry entry, HistoryEvent event) {
+  private Entry applyEvent(Entry entry, HistoryEvent event, JsonOutput json) throws IOException {
     return switch (entry) {
       case Open(StepView step) when event.hasStepCompleted() ->
-          new Completed(
-              JsonOutput.renderValue(json -> writeStep(json, step.applyEvent(event))), false);
+          new Completed(json.renderValue(_ -> writeStep(json, step.applyEvent(event))), false);
       case Open(StepView step) -> new Open(step.applyEvent(event));
       case Completed(ByteString object, _) when event.hasEffectConflicted() ->
           new Completed(object, !event.getEffectConflicted().getAcknowledged());

@@ -110,11 +110,14 @@ public final class ApiRequest {
 
   /** An empty value counts as absent. */
   public String getQueryValue(String name, String defaultValue) {
-    List<String> values = getQueryValues(name).stream().filter(value -> !value.isEmpty()).toList();
-    if (values.size() > 1) {
-      throw ApiException.rejectRequest("Query parameter '%s' is repeated".formatted(name));
+    String result = "";
+    for (String value : getQueryValues(name)) {
+      if (!result.isEmpty() && !value.isEmpty()) {
+        throw ApiException.rejectRequest("Query parameter '%s' is repeated".formatted(name));
+      }
+      result = value.isEmpty() ? result : value;
     }
-    return values.isEmpty() ? defaultValue : values.getFirst();
+    return result.isEmpty() ? defaultValue : result;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.baton.server.http.document;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -24,7 +25,7 @@ class JsonOutputTest {
         Long.MAX_VALUE
       })
   void formatsTimeAsInstantDoes(long epochMillis) {
-    assertThat(JsonOutput.formatTime(epochMillis))
+    assertThat(new String(Timestamps.formatTime(epochMillis), US_ASCII))
         .isEqualTo(Instant.ofEpochMilli(epochMillis).toString());
   }
 
