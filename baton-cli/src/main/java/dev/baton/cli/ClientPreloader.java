@@ -1,5 +1,6 @@
 package dev.baton.cli;
 
+import java.net.http.HttpClient;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.json.JsonCodec;
 import java.security.GeneralSecurityException;
@@ -9,7 +10,7 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 
 /**
- * Initializes the TLS and JSON classes on other cores while picocli parses the arguments. No result
+ * Initializes the TLS, HTTP and JSON classes on other cores while picocli parses the arguments. No result
  * is used, and nothing is sent. See journal/feature-timings.md.
  */
 final class ClientPreloader {
@@ -28,6 +29,7 @@ final class ClientPreloader {
       SSLEngine engine = context.createSSLEngine();
       engine.setUseClientMode(true);
       engine.beginHandshake();
+      HttpClient.newBuilder().sslContext(context).build().shutdownNow();
     } catch (GeneralSecurityException | SSLException _) {
       // A command that needs TLS reports the same failure itself.
     }

@@ -12,7 +12,6 @@ import org.slf4j.LoggerFactory;
 
 /** Reads the trusted certificates for each full handshake, so that an authority can be replaced. */
 final class ReloadingTrustManager extends X509ExtendedTrustManager {
-  private static final Logger logger = LoggerFactory.getLogger(ReloadingTrustManager.class);
 
   private final Supplier<TrustManagerFactory> loader;
   private volatile TrustManagerFactory latest;
@@ -71,7 +70,8 @@ final class ReloadingTrustManager extends X509ExtendedTrustManager {
     try {
       latest = loader.get();
     } catch (IllegalArgumentException e) {
-      logger.warn("Keeping the previously trusted certificates: {}", e.getMessage());
+      // A static logger would make every CLI command configure logging.
+      LoggerFactory.getLogger(ReloadingTrustManager.class).warn("Keeping the previously trusted certificates: {}", e.getMessage());
     }
     return (X509ExtendedTrustManager) latest.getTrustManagers()[0];
   }
