@@ -13,6 +13,7 @@ import java.nio.channels.spi.SelectorProvider;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Lets an event loop start at most one iteration in each {@link BatchInterval}. */
 public final class BatchingSelectStrategy implements SelectStrategy {
@@ -25,10 +26,10 @@ public final class BatchingSelectStrategy implements SelectStrategy {
   private long iterationStartNanos;
   private boolean mayHaveBlocked = true;
 
-  BatchingSelectStrategy(Duration minInterval, MonotonicClock clock, LongConsumer parker) {
+  BatchingSelectStrategy(BatchInterval interval, MonotonicClock clock, LongConsumer parker) {
     this.clock = clock;
     this.parker = parker;
-    interval = new BatchInterval(minInterval);
+    this.interval = interval;
     iterationStartNanos = clock.getNanos() - interval.getNanos();
   }
 
@@ -36,10 +37,14 @@ public final class BatchingSelectStrategy implements SelectStrategy {
     return createIoHandlerFactory(DEFAULT_MIN_INTERVAL);
   }
 
-  /** Uses epoll if its native library can be loaded, and otherwise NIO. */
   public static IoHandlerFactory createIoHandlerFactory(Duration minInterval) {
+    return createIoHandlerFactory(() -> new BatchInterval(minInterval));
+  }
+
+  /** Uses epoll if its native library can be loaded, and otherwise NIO. */
+  public static IoHandlerFactory createIoHandlerFactory(Supplier<BatchInterval> intervals) {
     SelectStrategyFactory strategies =
-        () -> new BatchingSelectStrategy(minInterval, System::nanoTime, LockSupport::parkNanos);
+        () -> new BatchingSelectStrategy(intervals.get(), System::nanoTime, LockSupport::parkNanos);
     return Epoll.isAvailable()
         ? EpollIoHandler.newFactory(/* maxEvents= */ 0, strategies)
         : NioIoHandler.newFactory(SelectorProvider.provider(), strategies);
