@@ -44,6 +44,24 @@ The window had two to five marking cycles, so the two changes of options are wit
 **The heap shrank although `InitialRAMPercentage` was 100.** A marking cycle for class metadata, 1.4 s after the start, shrank it to 40 MiB, and it regrew only to 2,268 of 3,700.
 The options now have `MaxHeapFreeRatio=100`.
 
+At full size (`c9cf6dc2`, without the batches), two runs gave the workers 62 and 71 µs and their collector 10 and 11, against 77 and 12 before. The server's end of the sockets costs 14 µs. On two regions they cost 73 and 33, against 82 and 45,
+but a later run with the batches had 81 and 40, so the differences between machines are as large as the gain.
+
+### Pauses
+
+On two regions, pauses of 140 to 185 ms set the p99 of the call delay. They are G1's mixed collections. A young collection copies the tasks' own records: stacks are 4% of its samples.
+The same half share as above, with four collector threads:
+
+| Options | Young; mixed pause, median ms | Collector µs a call | Worker µs a call |
+|---|---|---|---|
+| **The file's** | 39; 77 | 35 | 91 |
+| A pause goal of 25 ms | 41; 75 | 41 | 100 |
+| That goal, and 14 mixed collections a cycle instead of 8 | 43; 59 | 39 | 97 |
+| That goal, 16 of them, and half the young generation | 25; 44 | 52 | 114 |
+
+None was kept. Each costs CPU, and on starved cores two similar variants fell behind and had full collections of 2.1 and 3.5 s, which the file's options did not.
+Two workers with half the heap each should halve the pauses without more marking. That was not measured in a cluster.
+
 ### What is left
 
 - **Jackson has half of the task threads' time:** replies 30%, inputs 16% and requests 15%, with no method above 2.5%. Each value is parsed once. The copy of a payload before its parse is 6% of the allocation.
@@ -69,9 +87,12 @@ which every collector reports. G1 reports several times in a cycle, at first wit
 - **Keeping and replaying cost the same over a wide range,** so the limit stays at half of the heap, where the main job's tasks just fit on two regions. At 35% that job needed 0.078 loads a call instead of 0.018, for the same CPU on the worker.
 - **Without options, a half-full heap is marked continuously.** While cycles have no gap, the live heap therefore counts 1.5 times. Lowering the limit by the rate of evictions was rejected:
   the main job at 35% evicts 8% of its cache in 10 s, as long tasks do at 50%, so one step of the estimate would have kept it there.
+  With that rule and no options, a longer run had 0.200 loads a call, 26 µs for the collector, 87 in all, and no full collection.
 - **A wait of over 10 minutes is evicted from a large cache in any case.** Marking cost 1.1 µs for each task and second, and 2.6 at the margin of a full cache, so a replay of 350 µs equals two to five minutes there, and longer in a cache with room.
 - **The leader announces a sleep a second before its end,** and a worker that lacks the task loads it behind those that are due. A worker that remembered its evicted tasks' timers would grow with their number.
   A prefetched task's empty update costs one more command.
+
+`overload/long-tasks`, with 630,000 tasks and heaps of 1,200 MiB, passed once: no stall, no full collection, a p99 of 277 ms, and pauses of up to 510 ms on its two cores a region.
 
 ## A returning worker
 
@@ -90,6 +111,26 @@ An execution with an uncommitted result, an open local step or compensation, or 
 The simulation's model worker loads the task wherever the SDK would adopt it, and compares the two (`SAFE_ADOPTION`).
 
 Groups return to the worker that lost them. The first version remembered every former owner, including those of planned moves, and so returned the wrong half.
+
+In `overload/worker-pause`, the stall of a 2 s pause ended after 2.9 and 2.5 s, against 3.2 s before on a slower engine. **Adoption does not shorten that stall:** it is the lease of 1.5 s, and the other regions' replays of the tasks
+that became due meanwhile. It spares the returning worker its replays. A longer lease for a region's only worker would hide a pause of 2 s, and delay every real loss by as much; it was not built.
+
+## A deployment
+
+Each region's only worker is stopped and then started, 25 s apart, at 7,500 calls/s on two cores a region. One run for each row. The servers became cheaper between the rows too.
+
+| Groups leave a draining worker; reach the new one | Stalls end after s | Peak call delay ms |
+|---|---|---|
+| At once; one in 0.5 s | 10.3, 12.5, none | 2,370, 1,713, 1,019 |
+| One in 0.5 s; one in 2 ms for each of its tasks, if the last report of the delay was short | 13.7, 31.7, 24.6 | 1,962, 6,812, 4,686 |
+| **One in 0.5 s; one in 2 s, once the worker has kept up for 2 s** | None | 450, 453, 768 |
+| The same, as `overload/worker-deployment` | None | 457, 422, 438 |
+
+The stalls came when tasks reached the new JVM, whose compiler needs about half a core for 30 s. Wrong guess in the second row: that a group had 1,000 tasks, as at full size. It had 260, so the pace was the old one,
+and a single report of the queueing delay was short often enough to let every step pass.
+
+At full size, `peak-deployment` had no stall in the restarts, and a highest p99.9 of 400, 560 and 560 ms. **The target of 400 ms is missed.** While its owner is in another region, a task that must be loaded
+waits for three round trips of up to 80 ms, and a pause of that worker adds 100 to 200 ms.
 
 ## Sessions on their own threads
 
