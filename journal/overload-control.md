@@ -1,5 +1,7 @@
 # Refusing starts when the CPU is short
 
+[One controller](admission-control.md) has replaced these rules.
+
 ## Problem
 
 `overload` multiplies the starts by 50 for 15 s. The limits on thread lag, queued bytes, heap and disk refused about 1,000 of 15,000. Thousands of

@@ -27,6 +27,12 @@ public final class AdmissionController {
 
   private static final long CONGESTED_HTTP_MILLIS = 500;
 
+  private static final long MIN_LARGE_BODY_BYTES = 64 << 10;
+
+  /** Gives large bodies a reserve of 16 MiB, and a minimum rate of 1 MiB a second. */
+  private static final double LARGE_BODY_UNIT_BYTES = 512 << 10;
+
+  private final RateLimiter largeBodyLimiter = new RateLimiter(WorkClass.SIGNAL);
   private final RateLimiter readLimiter = new RateLimiter(WorkClass.READ);
   private final RateLimiter signalLimiter = new RateLimiter(WorkClass.SIGNAL);
   private final Map<ThrottleKey, ForwardingThrottle> throttles = new HashMap<>();
@@ -109,6 +115,24 @@ public final class AdmissionController {
     }
     ForwardingThrottle throttle = findThrottle(workClass, shard);
     return throttle == null ? null : throttle.findRefusal(nowNanos);
+  }
+
+  /**
+   * As {@link #findRefusal}, for the declared size of a start's or a signal's body. A few large
+   * ones are no surge by their number, and would use up the memory and the log of all small ones.
+   * Every region stores them, so this server's own pressure decides.
+   */
+  public @Nullable String findBodyRefusal(long bodyBytes, long nowNanos) {
+    if (bodyBytes < MIN_LARGE_BODY_BYTES) {
+      return null;
+    }
+    Allowance current = allowance.withPressure(Resource.PENDING_REQUESTS, pendingBytes.get());
+    synchronized (this) {
+      if (largeBodyLimiter.tryAcquire(current, bodyBytes / LARGE_BODY_UNIT_BYTES, nowNanos)) {
+        return null;
+      }
+    }
+    return "This server limits large payloads: " + current.describeCause(WorkClass.SIGNAL) + ".";
   }
 
   /** {@code refusal} is the reason for which an admitted request has got OVERLOADED, or null. */

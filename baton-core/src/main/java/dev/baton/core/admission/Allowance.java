@@ -109,10 +109,11 @@ public final class Allowance {
 
   /** Returns a sentence without its subject and period, such as "limits reads: its heap ...". */
   public String describeRefusal(WorkClass workClass) {
-    return "limits "
-        + workClass.getDescription()
-        + ": "
-        + findLimitingCause(workClass).orElse("their rate is far above the usual one");
+    return "limits " + workClass.getDescription() + ": " + describeCause(workClass);
+  }
+
+  String describeCause(WorkClass workClass) {
+    return findLimitingCause(workClass).orElse("their rate is far above the usual one");
   }
 
   /** Describes the pressure for which a surge of the class must shrink, if there is one. */

@@ -16,7 +16,7 @@ public final class DecayingRate {
     recordEvents(1, nowNanos);
   }
 
-  void recordEvents(int count, long nowNanos) {
+  void recordEvents(double count, long nowNanos) {
     ratePerSecond = getRatePerSecond(nowNanos) + count * 1e9 / timeConstantNanos;
     lastEventNanos = nowNanos;
   }

@@ -58,6 +58,11 @@ public final class RateLimiter {
 
   /** Returns whether one unit of work is admitted, and counts it. */
   public boolean tryAcquire(Allowance allowance, long nowNanos) {
+    return tryAcquire(allowance, 1, nowNanos);
+  }
+
+  /** As the other method, for {@code unitCount} units, which must be at most 32. */
+  boolean tryAcquire(Allowance allowance, double unitCount, long nowNanos) {
     double elapsedSeconds = advanceTime(nowNanos) / 1e9;
     double meanPerSecond = meanRate.getRatePerSecond(unlimitedNanos);
     double recentPerSecond = Math.max(MIN_RATE_PER_SECOND, recentRate.getRatePerSecond(nowNanos));
@@ -79,12 +84,12 @@ public final class RateLimiter {
       tokenDeficit = 0;
     }
     if (allowance.isCutOff(workClass)
-        || tokenDeficit + 1 > Math.max(MIN_BURST_COUNT, BURST_SECONDS * meanPerSecond)) {
+        || tokenDeficit + unitCount > Math.max(MIN_BURST_COUNT, BURST_SECONDS * meanPerSecond)) {
       remainingLimitedNanos = LIMITED_PERIOD_NANOS;
       return false;
     }
-    tokenDeficit++;
-    countWork(nowNanos);
+    tokenDeficit += unitCount;
+    countWork(unitCount, nowNanos);
     return true;
   }
 
@@ -92,7 +97,7 @@ public final class RateLimiter {
   public void recordWork(long nowNanos) {
     advanceTime(nowNanos);
     tokenDeficit = 0;
-    countWork(nowNanos);
+    countWork(1, nowNanos);
     sustainedPerSecond = Math.max(MIN_RATE_PER_SECOND, recentRate.getRatePerSecond(nowNanos));
   }
 
@@ -103,10 +108,10 @@ public final class RateLimiter {
         || (unlimitedNanos >= LEARNING_PERIOD_NANOS && usualPerSecond > 2 * MIN_RATE_PER_SECOND);
   }
 
-  private void countWork(long nowNanos) {
-    recentRate.recordEvent(nowNanos);
+  private void countWork(double unitCount, long nowNanos) {
+    recentRate.recordEvents(unitCount, nowNanos);
     if (remainingLimitedNanos == 0) {
-      meanRate.recordEvent(unlimitedNanos);
+      meanRate.recordEvents(unitCount, unlimitedNanos);
     }
   }
 

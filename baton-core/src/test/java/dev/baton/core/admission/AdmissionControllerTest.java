@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.protocol.ServerLoad;
 import dev.baton.protocol.StageDelay;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class AdmissionControllerTest {
@@ -93,6 +94,24 @@ final class AdmissionControllerTest {
     controller.updateLoad(load.setCpuUsedMillicores(950).build());
     assertThat(controller.findRefusal(READ, 0, 0, nowNanos)).contains("commits are delayed");
     assertThat(controller.findForwardedReadRefusal()).contains("commits are delayed");
+  }
+
+  @Test
+  void limitsLargeBodiesByTheirBytesOnlyUnderPressure() {
+    assertThat(countAdmittedBodies(2 << 20)).isEqualTo(100);
+    nowNanos += 600_000_000_000L;
+
+    controller.updateLoad(ServerLoad.newBuilder().setCommits(createDelay(200)).build());
+    assertThat(countAdmittedBodies(2 << 20)).isEqualTo(8);
+    assertThat(controller.findBodyRefusal(2 << 20, nowNanos))
+        .isEqualTo("This server limits large payloads: commits are delayed by 200 ms.");
+    assertThat(countAdmittedBodies(60 << 10)).isEqualTo(100);
+  }
+
+  private long countAdmittedBodies(int bodyBytes) {
+    return IntStream.range(0, 100)
+        .filter(unused -> controller.findBodyRefusal(bodyBytes, nowNanos) == null)
+        .count();
   }
 
   private static StageDelay createDelay(int standingMillis) {

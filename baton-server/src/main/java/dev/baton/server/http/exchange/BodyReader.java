@@ -15,7 +15,7 @@ import java.time.Duration;
  */
 final class BodyReader {
   private static final int MAX_ENVELOPE_BYTES = 128 << 10;
-  private static final int MAX_BODY_BYTES = Limits.MAX_PAYLOAD_BYTES + MAX_ENVELOPE_BYTES;
+  static final int MAX_BODY_BYTES = Limits.MAX_PAYLOAD_BYTES + MAX_ENVELOPE_BYTES;
 
   private final RequestMemory memory;
   private final Buffer body = Buffer.buffer();

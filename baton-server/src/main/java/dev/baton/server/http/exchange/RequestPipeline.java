@@ -97,7 +97,7 @@ public final class RequestPipeline {
       Principal principal = access.authorizeRequest(request, roles);
       int shard = admission.findShard(workClass, context);
       long bodyBacklogMillis = connections.getBodyBacklogMillis(request.connection());
-      ApiException refusal = admission.findRefusal(workClass, shard, bodyBacklogMillis);
+      ApiException refusal = admission.findRefusal(workClass, request, shard, bodyBacklogMillis);
       if (refusal != null) {
         Future<Void> written = writer.sendProblem(request, refusal);
         connections.recordRefusal(request.connection(), admission.controller().isHttpCongested());

@@ -1,0 +1,83 @@
+# One admission controller
+
+It replaces the rules of [overload-control.md](overload-control.md). [request-floods.md](request-floods.md) covers requests that arrive faster than they can be refused.
+
+## Problem
+
+Nine rules each watched one resource, and nearly all of them limited only starts. In `overload/steps` the old code's calls fell to 38% of its capacity at the last step, and to 1% after it.
+The router rescanned every pending request 40 times a second, repeated a refused read at that rate for 10 s, and hedged every late one.
+
+## Design
+
+From DAGOR: queueing delay as the signal, classes in a fixed order, and refusing upstream on behalf of the overloaded server. From CoDel: the delay is a windowed minimum.
+From CockroachDB: each resource limits only the work that uses it. Its slots and priority queues were not taken, because a start's cost comes minutes after its request.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| A rate, a fraction or a concurrency | A token bucket, relative to the stream's own history, so that no cost of a call appears in the code | A fraction admits 50 times as much when the offered load jumps 50 times. Concurrency does not bound later calls. |
+| Order | Two priorities for each class: its surge and its usual rate | One priority. A flood of signals would stop all starts, and so most calls. |
+| Where starts and signals are limited | At the leader, by shard. Followers learn the rates from the log. | At the receiving server, whose rate jumps 3.4 times when a region's clients fail over |
+| How a refusal becomes cheap | The receiving server forwards 1.5 times what the shard accepts, and repeats the leader's reason from the request's head | One throttle for all shards: if a third of them refuse everything, it falls to its minimum. |
+| A takeover's delays | A bucket of 3 s of the usual rate | A special case for new leaders |
+| Priorities on the shard threads and peer connections | None added. Queries were 2% of a shard thread's time, and forwarding already has its own connections. | |
+
+Only the choices were measured. The rejections are by reasoning.
+
+## The closed-loop model
+
+`ClusterModel` runs the real classes in front of one queue, with tasks of 15 calls over 200 s, costs for refusals, and three attempts for each request. The base load uses 75% of the CPU, so the capacity is 1.33.
+Rates are multiples of the base load's, and delays are those of the queue. Each row adds one change.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| The usual rate rises by at most 1% a second | 3x starts | Reads 0.22, p99 363 ms: the first unrefused seconds became the usual rate | Reads 1.00, p99 194 ms |
+| `StartCeiling` | 10x tasks that first sleep 60 s | 7.1x admitted; p99 7.2 s when they wake | 3.3x; 0.93 s |
+| Growth at saturated CPU of 100% a second instead of 25% | 10x starts | p99 303 ms | 328 ms |
+| A burst does not raise the rate from which the limit grows | 10x starts; 13x reads | p99 328 ms; 226 ms | 253 ms; 88 ms |
+| No margin above a usual rate of the first 30 s | A first flood of signals | Reads 0.09 | 1.01 |
+
+## Two signals: queueing delay and CPU use
+
+The same controller in the model, with the delay replaced by the CPU use. Cells are completed calls and the p99 delay.
+
+| Case | Queueing delay | CPU use, target 90% | Target 97% |
+|---|---|---|---|
+| 3x starts | 1.26; 208 ms | 1.14; 59 ms | 1.23; 256 ms |
+| 10x starts | 1.21; 253 ms | 1.10; 294 ms | 1.18; 455 ms |
+| 50x starts | 1.00; 382 ms | 0.99; 1.1 s | 0.99; 1.4 s |
+| 2x starts for 10 minutes | 1.35; 369 ms | 1.30; 4.4 s | 1.33; 16 s |
+| A flood of signals | 0.97; 294 ms | 0.68; 6.6 s | 0.60; 12 s |
+| Two regions after a 3x sale | 1.04; 392 ms | 1.01; 1.3 s | 1.01; 1.8 s |
+
+CPU use ends at 100%, so it cannot tell a full server from one that falls behind, and cannot order the classes. The real system is worse for it than the model, because batches grow with the load and compilers take idle time.
+These are the old code's figures in two stepped runs. No cluster was run with CPU use as its signal.
+
+| Cores a region | Calls/s | Of the highest rate | CPU use | Call delay p50 |
+|---|---|---|---|---|
+| 2 | 7,417; 12,072; 15,229; 16,467 | 45%; 73%; 92%; 100% | 62%; 74%; 92%; 97% | 63; 82; 338; 792 ms |
+| 1 | 2,975; 4,423; 4,979 | 60%; 89%; 100% | 99%; 98%; 99% | 85; 115; 628 ms |
+
+**Wrong guess:** that spare CPU should at least decide how fast a surge may grow, down to 25% a second. On one core the compiler kept the CPU at 100% for minutes with no delay at all.
+The preload took 84 s instead of 50 s, and signals were refused at the base load. With 100% a second it took 60 s.
+
+**Wrong guess:** that 75% of the CPU means 75% of the capacity, and that starts can be limited to what two regions carry by that ratio. It would have refused a sale that two regions then carried.
+Two regions carry the running tasks because starts and reads, over a third of the load, can be refused. So `StartCeiling` limits only the starts that have caused no calls yet.
+
+**Wrong guess:** that a margin of a quarter suits signals too. Their rate grows with the admitted tasks, and a refused one is repeated until it is saved, so they have a margin of three.
+
+## Replaced tests
+
+| Removed | Replacement |
+|---|---|
+| `StartAdmissionTest` | `RateLimiterTest`, `AllowanceTest` |
+| `OverloadSimulationTest` | `ClosedLoopTest` |
+| `StartThrottleTest` | `AdmissionControllerTest` |
+| `OverloadDetectorTest` | `StorageMonitorTest`, and `AllowanceTest` for the thread's lag |
+
+`BacklogPacingTest` now starts its tasks outside the overload that it simulates, which would refuse them.
+
+## The harness
+
+- It read the status of every refused start at once, and repeated that read until it was answered, which was a second overload. Those reads now happen at the end of the run.
+- It omits a surge's requests while its own threads lag by 50 ms, and reports the rate that it offered.
+- On two cores it sends at most about 3,500 starts/s, three times the capacity of regions of two cores. So the cases at ten times the capacity give each region one core.
