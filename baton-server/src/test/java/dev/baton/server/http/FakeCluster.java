@@ -17,6 +17,7 @@ import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.ShardSummary;
 import dev.baton.protocol.StepId;
+import dev.baton.protocol.StopPage;
 import dev.baton.protocol.TaskPage;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.cluster.ClusterMonitor;
@@ -38,6 +39,10 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
 
   final Deque<Command> commands = new ConcurrentLinkedDeque<>();
   final Deque<Query> queries = new ConcurrentLinkedDeque<>();
+
+  /** A query for stops is refused while this is empty. */
+  final Deque<StopPage> stopPages = new ConcurrentLinkedDeque<>();
+
   volatile int lastCommandShard;
   volatile ResultCode commandCode = ResultCode.RESULT_CODE_OK;
   volatile TaskSnapshot task = Samples.createTask("trip", ByteString.copyFromUtf8("{}"));
@@ -114,7 +119,10 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
           shard == 0
               ? result.setTasks(TaskPage.newBuilder().addTasks(snapshot.getSummary()))
               : result;
-      case GET_STOPS -> result.setCode(ResultCode.RESULT_CODE_OVERLOADED);
+      case GET_STOPS ->
+          stopPages.isEmpty()
+              ? result.setCode(ResultCode.RESULT_CODE_OVERLOADED)
+              : result.setStops(stopPages.remove());
       case FIND_START -> result.setCode(ResultCode.RESULT_CODE_TASK_NOT_FOUND);
       case LIST_EFFECTS -> result.setEffects(listEffects(shard, query.getListEffects()));
       default -> {
