@@ -134,8 +134,8 @@ final class ClusterLoss {
   }
 
   /**
-   * Gives a majority the disks from before the last loss, with their markers. Every voter must have
-   * the committed entries, and the next log must start with them.
+   * Gives a majority the disks from before the last loss, with their markers. The next log must
+   * start with the entries of the other servers.
    */
   void returnMajority(Workload workload) {
     var servers = new ArrayList<>(cluster.servers);
@@ -147,8 +147,7 @@ final class ClusterLoss {
     returnedServers.forEach(SimulatedServer::crashProcess);
     cluster.scheduler.runFor(2L * SimulatedNetwork.MAX_LONG_DELAY_MILLIS);
     for (int shard = 0; shard < cluster.shardCount; shard++) {
-      AppliedEntries entries = cluster.checkers.get(shard).getCommittedEntries();
-      cluster.recordLoss(shard, new ShardChecker.Loss(entries, false, false));
+      cluster.recordLoss(shard, new ShardChecker.Loss(findCurrentEntries(shard), false, false));
     }
     for (SimulatedServer server : returnedServers) {
       DiskCopy copy = server.disk.lostCopies.getLast();
@@ -366,6 +365,14 @@ final class ClusterLoss {
         .map(cluster.checkers.get(shard)::findSurvivingEntries)
         .max(Comparator.comparingLong(AppliedEntries::getIndex))
         .orElse(AppliedEntries.EMPTY);
+  }
+
+  /** A proposal that was in flight can have been committed by the replaced disks alone. */
+  private AppliedEntries findCurrentEntries(int shard) {
+    return currentServers.stream()
+        .map(server -> cluster.checkers.get(shard).findSurvivingEntries(server.disk.images[shard]))
+        .min(Comparator.comparingLong(AppliedEntries::getIndex))
+        .orElseThrow();
   }
 
   private AppliedEntries findNewestStore(int shard) {
