@@ -42,6 +42,28 @@ class HandoverTest extends ShardFixture {
   }
 
   @Test
+  void reportsPermitsAsUnsentInsteadOfAwaitingASlowCommit() {
+    startTask(TASK_ID);
+    submitUpdate(buildUpdate(TASK_ID, 0, buildEffect(RecordingGateway.PLAIN)));
+    startHandover();
+
+    proposeCommands();
+    assertThat(preparationCount).isZero();
+
+    advanceClock(Duration.ofMillis(500));
+    proposeCommands();
+    assertThat(preparationCount).isOne();
+
+    shard.stopLeading();
+    advanceClock(Duration.ofMillis(20));
+    proposeCommands();
+    assertThat(gateway.calls).isEmpty();
+    assertThat(
+            forwardedCommands.getLast().getGatewayReport().getAttempts(0).getResult().getStatus())
+        .isEqualTo(AttemptStatus.ATTEMPT_STATUS_NOT_SENT);
+  }
+
+  @Test
   void successorSendsAnIntentOfTheHandoverInItsFirstCommit() {
     startTask(TASK_ID);
     startHandover();

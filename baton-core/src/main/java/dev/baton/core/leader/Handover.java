@@ -15,6 +15,9 @@ final class Handover {
   /** A call that the gateway has not sent by then waits for a connection or a rate limit. */
   private static final long SEND_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
 
+  /** Slow commits may be the reason for the handover, and the successor then sends sooner. */
+  private static final long COMMIT_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
+
   private enum Phase {
     COMMITTING_PERMITS,
     SENDING_CALLS,
@@ -26,20 +29,22 @@ final class Handover {
   private final CallDispatcher dispatcher;
   private final Runnable onPrepared;
   private Phase phase = Phase.COMMITTING_PERMITS;
-  private long sendDeadlineNanos;
+  private long deadlineNanos;
 
   Handover(LeaderContext context, CallDispatcher dispatcher, Runnable onPrepared) {
     this.context = context;
     this.dispatcher = dispatcher;
     this.onPrepared = onPrepared;
+    deadlineNanos = context.getNanos() + COMMIT_TIMEOUT_NANOS;
     context.lease().stopGrants();
     context.proposals().addBarrier(this::startSending);
   }
 
   /** Must precede the proposal of the queued commands. */
   void releaseLeaseIfDue() {
-    if (phase == Phase.SENDING_CALLS
-        && (context.getNanos() - sendDeadlineNanos >= 0 || !dispatcher.hasUnusedPermit())) {
+    boolean isLate = context.getNanos() - deadlineNanos >= 0;
+    if ((phase == Phase.COMMITTING_PERMITS && isLate)
+        || (phase == Phase.SENDING_CALLS && (isLate || !dispatcher.hasUnusedPermit()))) {
       phase = Phase.PROPOSING_RELEASE;
       context.lease().release();
       context
@@ -61,7 +66,9 @@ final class Handover {
   }
 
   private void startSending() {
-    phase = Phase.SENDING_CALLS;
-    sendDeadlineNanos = context.getNanos() + SEND_TIMEOUT_NANOS;
+    if (phase == Phase.COMMITTING_PERMITS) {
+      phase = Phase.SENDING_CALLS;
+      deadlineNanos = context.getNanos() + SEND_TIMEOUT_NANOS;
+    }
   }
 }

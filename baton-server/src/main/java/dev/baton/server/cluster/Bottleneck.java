@@ -54,7 +54,7 @@ record Bottleneck(
   private static final int MIN_CURRENT_MILLIS = 100;
 
   /** From this delay on, evidence has its full weight, and the server gives up all shards. */
-  private static final int SEVERE_MILLIS = 500;
+  private static final int SEVERE_MILLIS = 450;
 
   /**
    * A worker keeps its tasks through a pause of 2 s, and a handover would make others load them.
@@ -120,7 +120,7 @@ record Bottleneck(
     long threadMillis = server.computeThreadDelayMillis(RECENT);
     long commitMillis = server.computeCommitDelayMillis(RECENT);
     long diskMillis = RECENT.applyAsInt(load.getDisk());
-    long workerMillis = RECENT.applyAsInt(load.getWorkers());
+    long workerMillis = server.computeWorkerDelayMillis(RECENT);
     long millis = server.computeCallDelayMillis(RECENT);
     if (server.getUtilization() >= SATURATED_UTILIZATION) {
       // Only the part that the saturation does not explain. A commit passes each thread twice.

@@ -28,6 +28,9 @@ final class LeaderLimiter {
 
   private static final long INHERITANCE_NANOS = SECONDS.toNanos(5);
 
+  /** Exceeds the time for which one pause of the process raises the mean delays. */
+  private static final long RECURRING_NANOS = MILLISECONDS.toNanos(1_400);
+
   private static final int MAX_PROMPT_EXCESS_MILLIS = 100;
   private static final long FIRST_RISE_DELAY_NANOS = SECONDS.toNanos(2);
   private static final long RISE_INTERVAL_NANOS = MILLISECONDS.toNanos(600);
@@ -57,6 +60,7 @@ final class LeaderLimiter {
   private int lastLeaderCount;
   private double evidenceNanos;
   private long updatedAtNanos;
+  private long threadDelayNanos;
   private long settledAtNanos;
   private long inheritedUntilNanos;
   private long nextRiseNanos;
@@ -123,10 +127,15 @@ final class LeaderLimiter {
     }
     Bottleneck latest = found == null && !isSoft ? bottleneck : found;
     areLinksSlow = latest != null && latest.kind() == Bottleneck.Kind.LINKS;
+    threadDelayNanos =
+        found != null && found.kind() == Bottleneck.Kind.THREADS
+            ? threadDelayNanos + elapsedNanos
+            : 0;
+    boolean isRecurring = threadDelayNanos >= RECURRING_NANOS;
     double weight = found == null ? -EVIDENCE_DECAY_RATE : found.weight();
     evidenceNanos = Math.clamp(evidenceNanos + weight * elapsedNanos, 0, (double) EVIDENCE_NANOS);
     if (found != null
-        && found.isCurrent()
+        && (found.isCurrent() || isRecurring)
         && evidenceNanos >= EVIDENCE_NANOS
         && (nowNanos - settledAtNanos >= 0 || !found.kind().isQueue())) {
       lowerLimit(found, leaderCount, nowNanos);

@@ -56,6 +56,9 @@ final class PlacementPolicy {
   /** Exceeds the time until a successor's status shows a shard. */
   private static final long PENDING_NANOS = SECONDS.toNanos(2);
 
+  /** A successor whose threads lag by more must at least be faster than this server. */
+  private static final long MAX_SUCCESSOR_DELAY_MILLIS = 100;
+
   private static final long TAKEOVER_NANOS = SECONDS.toNanos(2);
 
   /** Exceeds the age of a status, which may predate an outage that affects every server. */
@@ -282,6 +285,8 @@ final class PlacementPolicy {
   private boolean canReplace(ServerState peer, ServerState self) {
     return peer.toleratesLeaderCount(getLeaderCount(peer) + 1)
         && peer.hasFastDisk()
+        && peer.computeThreadDelayMillis(ServerState.STANDING)
+            <= Math.max(MAX_SUCCESSOR_DELAY_MILLIS, self.computeCallDelayMillis(ServerState.RECENT))
         && reachesProviders(peer, self)
         && getTaskTypes(peer).containsAll(getTaskTypes(self));
   }

@@ -24,6 +24,11 @@ record ServerState(
   /** A led shard costs three times the CPU of a followed one. See journal/placement.md. */
   private static final int EXTRA_LEADER_COST = 2;
 
+  /**
+   * A call enters the process with a reply, an update and an acknowledgement, and then leaves it.
+   */
+  private static final long PAUSES_PER_CALL = 4;
+
   /** A commit latency up to this can be the distance to the nearest region. */
   private static final int MAX_NETWORK_COMMIT_MILLIS = 300;
 
@@ -82,7 +87,7 @@ record ServerState(
   }
 
   long computeThreadDelayMillis(ToIntFunction<StageDelay> measure) {
-    return (long) measure.applyAsInt(getLoad().getScheduling())
+    return PAUSES_PER_CALL * measure.applyAsInt(getLoad().getScheduling())
         + measure.applyAsInt(getLoad().getShardThreads())
         + measure.applyAsInt(getLoad().getRaft());
   }
@@ -98,7 +103,14 @@ record ServerState(
         Math.max(
             computeCommitDelayMillis(measure),
             Math.max(computeThreadDelayMillis(measure), measure.applyAsInt(getLoad().getDisk())));
-    return journalMillis + measure.applyAsInt(getLoad().getWorkers());
+    return journalMillis + computeWorkerDelayMillis(measure);
+  }
+
+  /** Counts pauses twice, because a call that waits for one usually meets the next too. */
+  long computeWorkerDelayMillis(ToIntFunction<StageDelay> measure) {
+    StageDelay delay = getLoad().getWorkers();
+    return 2L * measure.applyAsInt(delay)
+        - Math.min(measure.applyAsInt(delay), delay.getStandingMillis());
   }
 
   /** Returns the used fraction of the CPU that it can get. */

@@ -49,6 +49,17 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void passesNoShardOfTakeoverToSurvivorThatLags() {
+    cluster.getServer("b1").addWork(8);
+    cluster.runForSeconds(0.3);
+    failServerInFavorOfRegionA("c1");
+
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.listShards("a1")).hasSize(16);
+  }
+
+  @Test
   void countsRefusedHandoverOnce() {
     cluster.refusesHandovers = true;
     failServerInFavorOfRegionA("c1");
