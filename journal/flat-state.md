@@ -17,7 +17,7 @@ They are µs a call over three regions. Figures marked *replay* are µs a call o
 | The leader's logic | 24% |
 | Parking, the loop and the rest | 7% |
 
-**The cluster figures miss the shards' ticks.** The profiler samples on the kernel's tick of 4 ms, and a shard's tick of 8 ms starts just after one. So they compare builds, but understate the shard threads.
+**The cluster figures miss the shards' ticks.** The profiler samples on the kernel's tick of 4 ms, and a shard's tick of 8 ms starts just after one. They are also about a fifth below the threads' counters. So they compare builds, but understate the shard threads.
 
 ## Design
 
@@ -84,17 +84,21 @@ One run of `dd939b7b` without a fault, on the machine of the profiles, had 2,860
 
 ## What stands in the way
 
-The three parts together were to reach 60 µs. They are at 171 at full size. The third build's profile has 125 of them, and had 148 before.
+The three parts together were to reach 60 µs. They are at 171 at full size. One more cluster run of the final build had a tick of 8.13 ms, which removes the profiler's bias.
+The totals below are from its threads' counters, 150 µs in all, and the shard threads' 106 are divided by their samples. No such run exists of the build before.
 
-| Part, cluster | µs | What it is |
+| Part | µs | What it is |
 |---|---|---|
-| The leader's logic | 24 | Validating a request by building it, reserving capacity, encoding notifications, and lookups with cold caches. No item exceeds 3. |
-| Updates, reports and timers | 21 | 2.6 for a command on a replica, with its decoding, event and SHA-256. The prototype needed 0.7 for a few array accesses. |
-| Starts, signals, ends and expiries | 14 | Expiry still reads RocksDB on the shard's thread. So do a repeated start, a queued signal's value and a retried call's request. |
-| Decompression; parking and the loop; queries | 4; 7; 3 | |
-| Background writes | 16 | 10 for the history files, which receive every payload a second time. Only [payloads that stay in the log](history-files.md#choice) would remove that. |
-| Reads and compactions | 18 | |
-| Collector | 16 | About 13 MB survive each pause at this load. The most numerous live objects are now cached statuses and unsaved mutations of the index. |
+| The leader's logic | 35 | Validating a request by building it, reserving capacity, encoding notifications, timers, and lookups with cold caches. No item exceeds 3. |
+| Updates, reports and timers | 26 | About 3 for a command on a replica, with its decoding, event and SHA-256. The prototype needed 0.7 for a few array accesses. |
+| Starts, signals, ends, expiries and saves | 17 | Expiry still reads RocksDB on the shard's thread. So do a repeated start, a queued signal's value and a retried call's request. |
+| Serializing, compressing and decompressing entries | 4; 7; 4 | Commands are serialized at the tick, when they have left the cache. |
+| Queries; parking and the rest | 4; 9 | |
+| Background writes | 14 | 60% is the history files, which receive every payload a second time. Only [payloads that stay in the log](history-files.md#choice) would remove that. |
+| Read threads; flushes and compactions | 16; 6 | Statuses, and the lookups of starts |
+| Collector's pauses | 7 | About 13 MB survive each. The most numerous live objects are now cached statuses and unsaved mutations of the index. |
+
+No single part is large any more. What was not tried: serializing a command when it is queued, a tick of 16 ms under load, and an expiry record that spares the read of its task.
 
 The JVM options of [deoptimization.md](deoptimization.md) cost apply 15% in the replay, 6.35 against 5.5, and the rendering of statuses 30%. `InlineSmallCode` costs apply nothing.
 Pages are never returned to the heap, so a shard keeps the memory of its peak until a restart.
