@@ -13,16 +13,11 @@ public record LoadCollector(ClusterMonitor monitor) implements MultiCollector {
   public MetricSnapshots collect() {
     var samples = new Samples();
     ClusterStatus status = monitor.getStatus();
-    status
-        .load()
-        .twoRegionUtilization()
-        .ifPresent(
-            utilization ->
-                samples.addGauge(
-                    "baton_two_region_utilization",
-                    "The fraction of the remaining CPU that the load needs after the loss of a region.",
-                    Labels.EMPTY,
-                    utilization));
+    samples.addGauge(
+        "baton_two_region_utilization",
+        "The fraction of the remaining CPU that the load needs after the loss of a region, or 0.",
+        Labels.EMPTY,
+        status.load().twoRegionUtilization().orElse(0));
     ClusterLoad.NodeLoad node = status.load().nodes().get(status.observerName());
     if (node != null) {
       collectNode(samples, node);
