@@ -26,19 +26,33 @@ Every server runs `PlacementPolicy` ten times a second on the [load](load-measur
 
 `scenarios/overload/slow-regions.yaml`: 7,500 calls/s on 2 cores a region, about 70% busy. Single runs on a shared machine. The figures are the takeover in seconds, and the stalls. Other changes of the engine lie between the columns.
 
-| Fault | Before | First version | Smoothed cost |
-|---|---|---|---|
-| 300 ms more delay | 0 | 0 | 0 |
-| Half the bandwidth | 7.8, 7 | 7.9, 1 | 9.0, 1 |
-| 2 s more to the providers | 11.6, 1 | 8.4, 1 | 5.4, 2 |
-| One core of two | 15.8, 2 | 15.6, 1 | 5.1, 2 |
-| 300 ms syncs | 13.5, 3 | 5.7, 2 | 0 |
-| Workers run 5 ms in 800 | 7.0, 1 | 15.0, 4 | 4.4, 1 |
-| Stalls after heals | 2 | 6 | 0 |
-| Listed effects | 2,189 | 1,794 | 582 |
-| Changes of leader; 96 move all shards out and back for each fault | 40 | 127 | 101 |
+| Fault | Before | First version | Smoothed cost | Final |
+|---|---|---|---|---|
+| 300 ms more delay | 0 | 0 | 0 | 0 |
+| Half the bandwidth | 7.8, 7 | 7.9, 1 | 9.0, 1 | 3.5, 1 |
+| 2 s more to the providers | 11.6, 1 | 8.4, 1 | 5.4, 2 | **5.3**, 1 |
+| One core of two | 15.8, 2 | 15.6, 1 | 5.1, 2 | 0 |
+| 300 ms syncs | 13.5, 3 | 5.7, 2 | 0 | 0 |
+| Workers run 5 ms in 800 | 7.0, 1 | 15.0, 4 | 4.4, 1 | 4.7, 1 |
+| Stalls after heals | 2 | 6 | 0 | 0 |
+| Listed effects, nearly all from the capped link | 2,189 | 1,794 | 582 | **40** |
+| Changes of leader; 96 move all shards out and back for each fault | 40 | 127 | 101 | 90 |
 
+**The scenario still fails**, for the two figures in bold. The last run's engine also needed an eighth less CPU, which helped the case of one core.
 The old rules moved fewer shards because they did nothing for three of the faults.
+
+`scenarios/slow/`, at 75 calls/s, was not run with the old rules:
+
+| Scenario | Takeover s | After the changes below |
+|---|---|---|
+| `slow-bandwidth`, `-loss`, `-jitter`, `-during-outage` | Passed: 2.8, and no stall in the others | Not repeated |
+| `slow-provider-path` | Failed: 5.3, with 3 stalls | Not repeated |
+| `slow-disk` | Failed: 8.8 | Passed: 2.1 |
+| `slow-server` | Failed: 12.9, with 9 stalls | Not repeated |
+| `slow-workers` | Failed: 9.7, with 9 stalls | Not repeated |
+
+- The slow disk's limit dropped after 1 s, but the handover waited 7 s for its own commit. It now waits 400 ms, and then reports its permits as unsent.
+- A process that runs for 10 ms in every 250 showed a delay of only 200 ms, and a worker with 5 in 800 showed 300. But a call meets several pauses in a row, so pauses now count four times and twice.
 
 ### What the first version got wrong
 
@@ -55,6 +69,14 @@ It passed the same simulation. The model had no collections that saturate a serv
 
 The shards leave 1.5 to 3 s after the fault. The stall is then the results of the server's 2,500 open calls, which share its links with three times the capacity in entries and with its clients' forwarded reads.
 Control connections were silent for 1.5 s again and again, so the new leaders listed those calls.
+
+| Change | Takeover s | Listed effects |
+|---|---|---|
+| None | 7.9 and 9.0 | 1,794 and 582 |
+| Leaders withhold entries from it | 6.1, and 12.4 for the region with 60% of the clients | 142 and 420 |
+| It also refuses reads and starts | 3.5 | 40 |
+
+The last row proves nothing about the refusals. In that run the link was silent for long enough that an election took the shards after 1.3 s, and one request was refused.
 
 ### A slow path to the providers
 
