@@ -61,9 +61,48 @@ These are the old code's figures in two stepped runs. No cluster was run with CP
 The preload took 84 s instead of 50 s, and signals were refused at the base load. With 100% a second it took 60 s.
 
 **Wrong guess:** that 75% of the CPU means 75% of the capacity, and that starts can be limited to what two regions carry by that ratio. It would have refused a sale that two regions then carried.
-Two regions carry the running tasks because starts and reads, over a third of the load, can be refused. So `StartCeiling` limits only the starts that have caused no calls yet.
+Two regions carry the running tasks because batches grow, and because starts, their first calls and reads can be refused. So `StartCeiling` limits only the starts that have caused no calls yet.
 
 **Wrong guess:** that a margin of a quarter suits signals too. Their rate grows with the admitted tasks, and a refused one is repeated until it is saved, so they have a margin of three.
+
+## Completed calls against offered load
+
+`overload/steps`, with one core a region and clients without a retry budget. One run each: before is 6214b5f7, and after also has other changes that made calls cheaper, so the gain in calls/s is not admission's alone.
+The offered load is the starts that the harness sent, times 15 calls. The last step is 11 to 12 times either code's highest rate during the steps.
+
+| Offered calls/s, before and after | Before: calls/s | Delay p50/p99, ms | After: calls/s | Delay p50/p99, ms | Accepted starts/s | Answered reads/s |
+|---|---|---|---|---|---|---|
+| 3,000 | 2,975 | 85/418 | 2,997 | 74/260 | 195 | 798 |
+| 6,000 | 3,433 | 97/587 | 3,443 | 79/349 | 403 | 799 |
+| 12,000 | 4,423 | 115/1,468 | 4,522 | 91/479 | 788 | 799 |
+| 24,000 | 4,979 | 628/4,305 | 5,245 | **537/2,634** | 889 | 790 |
+| 47,000 | 4,682 | 2,087/82,706 | 5,493 | 191/778 | 650 | 798 |
+| 62,000; 65,000 | 1,907 | 48,628/117,834 | 5,848 | 139/647 | 544 | 777 |
+| 3,000, the next 20 s | 39 | 38,240/109,773 | 5,868 | 106/553 | 159 | 806 |
+
+Before, 2,457 tasks changed their owner, 615 effects were listed without cause, P6 was violated 6,386 times, and the stall lasted 168 s beyond the surge. After, there was none of that, and the cluster was normal in 8.4 s.
+
+**The run still fails**, in the step that first exceeds the capacity. No delay appears for about 4 s, in which all starts are admitted, and their first calls then arrive together.
+A lower growth rate would prevent that, but slowed the preload on one core, as [above](#two-signals-queueing-delay-and-cpu-use). Stopping growth at a mean delay, as backlogs do, has not been tried.
+
+`overload/sale-and-region-loss`, on two cores a region, in one run: 10,801 calls/s during the sale, 11,896 on two regions until its end, and 11,022 afterward, with no refusal once the sale had ended.
+It **fails** too: the p99 of the 20 s that include the takeover was 1.41 s. The sale had caused no delay on three regions, so much of it counted as usual, and reads were refused before its starts.
+
+## Attempts to defeat it
+
+The first five are the periods of one run of `overload/unusual-traffic`, whose base load is 3,000 calls/s with a p99 of 318 ms. No task changed its owner, and no promise was violated.
+
+| Traffic | Result | Target |
+|---|---|---|
+| 6x tasks that send all their calls at once | 7,293 calls/s; p99 2.5 s, then 1.06 s; normal after 5 s | **Missed.** The bucket holds three seconds of starts, whatever each causes. |
+| 10x tasks that first sleep 12 s | 6.8x admitted; p99 447 ms, and 357 ms as they woke. Calls fell to 2,654/s, because sleeping tasks displaced usual starts. | **Missed** by 2% of the calls. The model admits 3.3x. The previous surge may have left no steady state for `StartCeiling`, so the cluster has not shown its effect. |
+| 25 signals of 2 MB a second | Every start and read served; p99 1.4 s, then 1.5 s; normal after 11.2 s | **Missed.** The limit on large bodies was added by reasoning, and the case was not run without it. |
+| 10x reads | 5,022 reads/s, every start accepted, p99 437 ms; normal after 1.3 s | Met |
+| 5,000 signals/s | Every start and read served, p99 342 ms | Met. An earlier run, on a colder server without the [flood limit](request-floods.md), never recovered. |
+| A sale that grows slowly, in the model: 2x for 10 minutes | It becomes the usual rate, so 88% of the reads are refused, at a standing delay of 333 ms | By design, but costly |
+| More requests than can be refused | Defeated the first version | See [request-floods.md](request-floods.md) |
+
+Not tried: all IDs on one shard, a storm of new connections, and more than three servers.
 
 ## Replaced tests
 
