@@ -54,15 +54,15 @@ They are µs a call over three regions. Figures marked *replay* are µs a call o
 
 The builds also differ by other work, and the second ran on a busier machine. A later change addresses a blob by its page instead of its size class: apply 6.1 to 5.8 in the replay.
 
-At full size, by the threads' own counters, **the sum has hardly fallen**. These are single runs on other machines, and the later builds include pacing, prefetch notifications and admission on the shard threads.
+At full size, by the threads' own counters, **the sum has fallen by only a tenth**. These are single runs on other machines, and the later builds include pacing, prefetch notifications and admission on the shard threads.
 
-| `main-job` before its crash | `ff51a2f6`; `32743c48` | `c9cf6dc2`, the second build; two runs | `dd939b7b`, the third |
-|---|---|---|---|
-| Shard threads | 133; 142 | 125; 137 | 115 |
-| Store | 21; 23 | 36; 38 | 44 |
-| Collector | 22; 22 | 16; 14 | 12 |
-| Sum | 176; 187 | 177; 189 | 171 |
-| A server's resident memory with faults, MiB | 4,899 in the second | 3,933; 4,600 | 4,015 |
+| `main-job` before its crash | `ff51a2f6`; `32743c48` | `c9cf6dc2`, the second build; two runs | `dd939b7b`, the third | `ea19ee46`, the final one |
+|---|---|---|---|---|
+| Shard threads | 133; 142 | 125; 137 | 115 | 104 |
+| Store | 21; 23 | 36; 38 | 44 | 42 |
+| Collector | 22; 22 | 16; 14 | 12 | 12 |
+| Sum | 176; 187 | 177; 189 | 171 | 158 |
+| A server's resident memory with faults, MiB | 4,899 in the second | 3,933; 4,600 | 4,015 | 4,053 |
 
 One run of `dd939b7b` without a fault, on the machine of the profiles, had 2,860 MiB resident, and pauses with a median of 25 ms and a maximum of 48.
 
@@ -84,7 +84,7 @@ One run of `dd939b7b` without a fault, on the machine of the profiles, had 2,860
 
 ## What stands in the way
 
-The three parts together were to reach 60 µs. They are at 171 at full size. One more cluster run of the final build had a tick of 8.13 ms, which removes the profiler's bias.
+The three parts together were to reach 60 µs. They are at 158 at full size. One more cluster run of the final build had a tick of 8.13 ms, which removes the profiler's bias.
 The totals below are from its threads' counters, 150 µs in all, and the shard threads' 106 are divided by their samples. No such run exists of the build before.
 
 | Part | µs | What it is |
