@@ -19,8 +19,13 @@ Seconds after the restart. Triples are half, 90% and the last of the 24 shards. 
 | The region's cores that are busy from 5 to 20 s | | 92 to 97% | 94 to 97% | |
 | Of those, in cores: compilers; shard threads; HTTP; store; Raft | | 2.4; 2.1; 1.2; 0.6; 0.7 | 2.3; 1.9; 1.0; 1.1; 0.6 | |
 
-**The region is saturated until its last backlog is applied**, and a third of that is compilation. The last shards are last because they wait for a shard thread. The target of 20 s is missed in these runs.
-All three commits precede the changes to the snapshots and to the early shard below.
+**The region is saturated until its last backlog is applied**, and a third of that is compilation. The last shards are last because they wait for a shard thread.
+
+Those commits precede the changes to the snapshots and to the early shard below. With them, one run of `ea19ee46` applied its backlogs after **15.7/20.5/20.7 s**, and led its shards after 24.6/27.9/27.9 s.
+Until then the p99.9 stayed below 390 ms. **Both targets are still missed:** the shards return 8 s late, and the peak call delay was 1,528 ms, with two stalls.
+
+**Open: a slow sync at the end of the backlog.** Those stalls came 21 s after the restart, when two servers reported a slow write of their logs. The regions share one disk. A run of `c9cf6dc2` had the same at the same time.
+Two causes are possible, and neither was tested. The last snapshots may sync all of the catch-up's history pages, or the release of the backlog may delete gigabytes of segments at once.
 
 | Cause | Evidence | Change |
 |---|---|---|
@@ -68,6 +73,16 @@ Less inlining was not tried, because it would cost CPU for the rest of the proce
 A shard still needs its returned replica to have stored the whole backlog ([K22](K22.md)). A leader could instead make that replica a witness at its last snapshot. That would save about two thirds of a copy of 8 s,
 but would leave one store for the time of a whole installation. It was not built, and the test remains an expected failure.
 
+`peak-early-second-fault` isolates region b 20 s after a's restart. **It fails at `ea19ee46`:** the peak call delay was 3,068 ms, with a stall of 7 s and two violations of P6 that were not examined.
+The calls of region a were the latest. It had led nothing yet, so its first shards came at once, to code that was not compiled.
+A scaled run with 12 shards, and the isolation 17 s after the restart, passed with 1,792 ms and three short stalls. Four of its backlogs were still unapplied, and its own crash had 988 ms.
+So withholding the early shard helps the return and probably harms such a takeover. That trade was not measured.
+
+### Tests
+
+`PlacementPolicyTest.returnsNoShardWhileBacklogsUseCpu` replaces `returnsOnlyOneShardWhileBacklogsUseCpu`, and `BacklogSchedulerTest.limitsEachExecutorSeparately` replaces `admitsOneShardOfEachExecutor`.
+`BacklogTest.savesNoSnapshotInTheMiddleOfItsBacklog` failed first, with a snapshot after every 100 entries.
+
 ## A takeover
 
 | Phase, in a scaled run's second takeover | Ends at, ms |
@@ -90,7 +105,7 @@ A process's first takeover is its slowest: three in one scaled run had 1,084, 74
 About 20 compiled methods of a server are still discarded then, for type speculation or a class that is not loaded yet. With `-XX:-UseTypeSpeculation -XX:TypeProfileLevel=0`
 one survivor discarded 9 and the other, without them, 12. Its calls were no faster, so the options were not kept.
 
-At full size, the first commit without those handovers (`dd939b7b`) had 1,087 ms for the crash and 944 ms for the isolation, and about 1,240 ms for the crash of a second run. Before, four faults had 1,474 to 2,109 ms.
+At full size, the first commit without those handovers (`dd939b7b`) had 1,087 ms for the crash and 944 ms for the isolation, and about 1,240 ms for the crash of a second run. `ea19ee46` had 1,043, 943 and 1,036 ms, so the median of 700 ms is missed. Before, four faults had 1,474 to 2,109 ms.
 
 One scaled run with 6 shards and 5,000 calls/s had these peak call delays:
 
