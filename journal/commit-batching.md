@@ -31,7 +31,11 @@ The first change gained nothing measurable. The search for the oldest retained e
 At 300 calls/s the sum fell from 2,160 to 1,440 µs a call, with the same median delay of 56 ms. **That is still far from half of Restate's CPU.** Nearly every tick has an entry at that rate,
 so only a longer tick would help, and the median delay already misses its target.
 
-One profile at 30,000 calls/s on 6 cores a region, before the last two rows, gave about 30 µs: peer I/O 16, Raft 7, log 7. It is a share of samples, and from another machine than the 67 to 73.
+**At peak load, before the last two rows, the sum fell from 69 to 54 µs on three regions, and from 39 to 27 on two,** in one run each. That is less than the fixed costs above had suggested.
+Wrong guess: a profile's share of samples gave 30 µs, but it [understates threads that run in bursts](network-cost.md#the-unsampled-time-was-a-sampling-error). Peer I/O had half of those samples.
+
+With `-XX:ActiveProcessorCount=8`, and so two loops for peers, native epoll and one loop for the connections of a commit together took peer I/O from 61 to 55 µs, while the other threads differed by 2%.
+Both runs failed their verdict, because 88 and 10 of 8,200 final statuses were not read within the drain timeout of 1 s. No promise was violated.
 
 ## The rule
 
@@ -66,5 +70,5 @@ A peer still costs about 8 millicores for heartbeats and keepalives, so 24 peers
 
 ## What is left
 
-Peer I/O is half of the rest. By their rates, about half of its frames at peak are forwarded starts and their replies. Running Raft on the event loop would save an estimated 3 µs at peak,
+Peer I/O is half of the rest. By their rates, about half of its frames at peak are forwarded starts and their replies. Running Raft on the event loop would save two wake-ups of each pass,
 but encryption would then delay heartbeats and commits, so it was not built. Entries were already compressed once, by their leader, and copies are about a tenth of the profile.

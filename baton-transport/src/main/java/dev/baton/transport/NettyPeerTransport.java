@@ -9,14 +9,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -43,16 +38,14 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
   private final ServiceRegistry services = new ServiceRegistry();
   private final HandshakeLimiter handshakeLimiter =
       new HandshakeLimiter(MAX_PENDING_HANDSHAKE_COUNT);
-  private final EventLoopGroup eventLoops;
+  private final PeerEventLoops eventLoops;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final Map<String, Route> routes = new ConcurrentHashMap<>();
 
   public NettyPeerTransport(TransportConfig config) {
     this.config = config;
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory("peer-io", true), NioIoHandler.newFactory());
+    eventLoops = new PeerEventLoops(threadCount);
     RelayService.registerHandlers(services, peers);
   }
 
@@ -83,8 +76,8 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     InetSocketAddress address = TransportConfig.resolveAddress(config.address());
     ChannelFuture bindFuture =
         new ServerBootstrap()
-            .group(eventLoops)
-            .channel(NioServerSocketChannel.class)
+            .group(eventLoops.group)
+            .channel(PeerEventLoops.SERVER_CHANNEL_TYPE)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, QUEUED_REPLY_BYTES)
             .childHandler(new InboundInitializer())
@@ -96,10 +89,10 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
               .formatted(address.getHostString(), address.getPort(), bindFuture.cause()),
           bindFuture.cause());
     }
-    for (EventExecutor eventLoop : eventLoops) {
+    for (EventExecutor eventLoop : eventLoops.group) {
       scheduleTicks(eventLoop, () -> peers.values().forEach(Peer::tickConnections));
     }
-    scheduleTicks(eventLoops.next(), () -> routes.values().forEach(Route::tick));
+    scheduleTicks(eventLoops.group.next(), () -> routes.values().forEach(Route::tick));
   }
 
   private static void scheduleTicks(EventExecutor eventLoop, Runnable tick) {
@@ -167,7 +160,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
   /** Closes every connection, which fails the pending requests. */
   @Override
   public void close() {
-    eventLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly(5, SECONDS);
+    eventLoops.group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly(5, SECONDS);
   }
 
   private final class InboundInitializer extends ChannelInitializer<Channel> {

@@ -1,7 +1,6 @@
 package dev.baton.transport;
 
 import com.google.common.collect.ImmutableListMultimap;
-import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +21,7 @@ final class Peer {
   private final List<OutboundConnection> allConnections;
   private final OutboundConnection controlConnection;
 
-  Peer(TransportConfig config, String name, InetSocketAddress address, EventLoopGroup eventLoops) {
+  Peer(TransportConfig config, String name, InetSocketAddress address, PeerEventLoops eventLoops) {
     this.name = name;
     this.address = address;
     var builder = ImmutableListMultimap.<Lane, OutboundConnection>builder();
@@ -30,7 +29,10 @@ final class Peer {
       int connectionCount =
           lane == Lane.REPLICATION || lane == Lane.BULK ? PARALLEL_CONNECTION_COUNT : 1;
       for (int i = 0; i < connectionCount; i++) {
-        builder.put(lane, new OutboundConnection(config, name, address, lane, eventLoops.next()));
+        builder.put(
+            lane,
+            new OutboundConnection(
+                config, name, address, lane, eventLoops.selectLoop(name, lane, i)));
       }
     }
     connections = builder.build();
