@@ -76,6 +76,7 @@ The reviewer had written none of the rule, but wrote its replacement. **Nobody e
 | 15 | The check ended with the start, so two servers that had never stopped kept their quorum while the current one talked to them. | Known | The rule holds at all times, and deposes a leader. |
 | 16 | **A history got a given-up event.** A store can hold events beyond its applied index. Such a store does not conflict, and supplied them to a backfill. | Reading, then `HistoryBackfillTest.copiesNoGivenUpEventBeyondAppliedIndexOfLaggingPeer`, which plants the event | After a loss, a peer supplies events only once its store has reached the requester's index. That can delay a copy by the 20 s between two saves. |
 | 17 | With dated branches, a [second cluster](N6.md) would be the later log, and stop the first. | Reasoning | The handshake refuses another cluster ID, and only assigned voters can show a missed branch. |
+| 18 | **A loss got no branch, and was reported with too early a term.** A lost disk returns before the first election, wins it, and is deposed after replicating only a part of its log. That part has an earlier branch, which seems to answer the loss that the other voters know of. | Simulation, seed 27820 | A follower saves the loss terms of its leader's lineage before that leader's entries. |
 
 The two sides of 13 are symmetric: one returned disk beside two current ones has the same lists. So only a clock can decide, or an operator in both cases. A wrong clock makes a single returned disk stop the shard
 until it is erased, or brings 13 back. Ancestors need no clock. The two conditions on answering a lineage query are gone, because an answer with an earlier branch convinces nobody.
@@ -159,6 +160,7 @@ A seed takes about 16 ms on one core, so a million take over an hour on four. **
 | d98c9679, with counterexample 11 fixed | 0 to 199,999 | All pass, with 83,200 losses of most disks, 171,340 copies set aside, and 16,663 erased by the operator. |
 
 With counterexample 12 fixed, seeds 0 to 39,999 pass. With 13 to 15 fixed, seeds 30,000 to 49,999 pass, with 2,085 returns of a majority.
+Seeds 0 to 29,999 then found 18, after 47,000 others had passed on nearly the same core. With it fixed, seeds 0 to 29,999 pass.
 Two seeds showed errors of the simulation. In 5299 a paused survivor received a snapshot, and gave up the only state. In 2800 the check expected entries that only the two replaced disks had held.
 
 ### Mutations
@@ -167,7 +169,7 @@ Of 147 mutations, 138 failed a seed. The search covered 2,500 to 3,000 seeds at 
 † needed a longer search, and ‡ was measured after that fix; both searched only the seeds of a fitting kind. Of the 9 without a seed, 8 are rules of liveness.
 The other, the wait for a lease's extension, passed 600 seeds with tasks.
 It needs a slow leader that is isolated while calls wait in its gateway, which is now a fault of its own. 
-**§ marks the seeds on the final core: 133 of the 134 mutations of safety rules fail one.** The rules of liveness were not run again.
+**§ marks the seeds on the core before the fix of 18: 133 of the 134 mutations of safety rules fail one.** The rules of liveness were not run again.
 The exception, that only replicas which have joined count for a majority, passes 8,000 seeds since branches are dated. It now matters only if a wall clock is wrong, which no seed has.
 It stays in the core with its unit test (`LineageTest.answersNoLineageQueryBeforeItHasJoined`), and has left the list of mutations.
 
@@ -314,6 +316,7 @@ It now waits in those seeds, as it does for a frozen sender.
 | Loss: a disk that returns before the branch is a possible loss | 74 § | `ReportedLoss` |
 | Loss: a possible loss covers the leader's whole log | 1485 § | `ReportedLoss` |
 | Loss: a rejoin copies the losses of the answers | 1277 § | `ReportedLoss` |
+| Loss: a follower saves the losses of its leader | 27820 § | `ReportedLoss` |
 | Loss: votes carry the losses | 47 § | `ReportedLoss` |
 | Loss: a loss ends the current term | 48 § | `ReportedLoss` |
 | Loss: a confirmed disk causes a branch | 52 § | `LeaderCompleteness` |

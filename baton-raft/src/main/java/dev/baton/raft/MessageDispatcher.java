@@ -63,6 +63,8 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
         return;
       }
       discardExcludedEntries(message);
+      // If this leader fails before its branch arrives, its successor must start one instead.
+      state.saveHardState(state.getHardState().withLoss(message.committed().lineage().lossTerms()));
       checkState(
           !(state.role instanceof Leader),
           "shard=%s has two leaders in term=%s",

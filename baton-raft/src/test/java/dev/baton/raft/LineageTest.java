@@ -204,6 +204,20 @@ class LineageTest {
   }
 
   @Test
+  void passesOnLossOfLeaderWhoseBranchHasNotArrived() {
+    var node = ScriptedReplica.startFollower(3, 1, 1);
+    node.committedByPeer.put("c", createPosition(BRANCHED, 1, 2));
+    node.receiveMessage("c", 3, ScriptedReplica.createAppend(new LogPosition(1, 2), 2, 2));
+
+    node.receiveMessage("b", 4, new Message.VoteRequest(1, new LogPosition(2, 3)));
+    node.completeSync();
+
+    assertThat(node.takeMessages("b", Message.VoteResponse.class))
+        .extracting(Message.VoteResponse::lossTerms)
+        .containsExactly(POSSIBLE_LOSS);
+  }
+
+  @Test
   void stopsOnlyTheReplicaThatViolatesAnInvariant() {
     var node = ScriptedReplica.startLeader(RaftOptions.DEFAULT);
     Replica other =
