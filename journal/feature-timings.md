@@ -68,3 +68,9 @@ the payloads' trees 1.0 to 2.2 s. The trees are part of `TaskStatus`, so `getSta
 
 On 8 cores, `e2d161d` took 1.3 to 2.5 s for a small command soon after the machine's start, and `ccf6fc0` took 0.6 to 0.8 s 80 minutes later. Unchanged HTTP requests
 also became up to twice as fast, so most of that is the machine and not the changes above.
+
+## Logging in a client command
+
+A class-loading log showed what the profile had not: with `--ca-file`, one static logger made every command parse Logback's XML configuration, for a tenth of its duration.
+That logger is now created only for its warning, and the preloading thread also creates an HTTP client. Together they took `task status` from 0.71 to 0.59 s, and from 1.87 to 1.74 s of CPU time
+(medians of 15 alternating runs against a stub, on a busy machine). They were not measured separately. The CLI remains the largest gap of every feature, and resets, skips, resends and labels showed no other.
