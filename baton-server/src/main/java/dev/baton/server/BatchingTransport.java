@@ -1,6 +1,5 @@
 package dev.baton.server;
 
-import dev.baton.core.port.BatchInterval;
 import dev.baton.gateway.http.BatchingSelectStrategy;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Vert.x's epoll or NIO transport, on event loops with the {@link BatchingSelectStrategy}. */
 public final class BatchingTransport implements Transport {
   private static final Duration MIN_ITERATION_INTERVAL = Duration.ofMillis(2);
-  private static final Duration MAX_ITERATION_INTERVAL = Duration.ofMillis(6);
-  private static final int INTERVAL_TO_WORK_RATIO = 20;
 
   private final Consumer<Channel> channelInitializer;
 
@@ -51,16 +48,10 @@ public final class BatchingTransport implements Transport {
     return Epoll.isAvailable() ? new BatchingEpollTransport() : new BatchingNioTransport();
   }
 
-  /** No provider call waits for these loops, so they batch more. See journal/api-cost.md. */
-  private static BatchInterval createInterval() {
-    return new BatchInterval(
-        MIN_ITERATION_INTERVAL, MAX_ITERATION_INTERVAL, INTERVAL_TO_WORK_RATIO);
-  }
-
   private final class BatchingEpollTransport extends EpollTransport {
     @Override
     public IoHandlerFactory ioHandlerFactory() {
-      return BatchingSelectStrategy.createIoHandlerFactory(BatchingTransport::createInterval);
+      return BatchingSelectStrategy.createIoHandlerFactory(MIN_ITERATION_INTERVAL);
     }
 
     @Override
@@ -72,7 +63,7 @@ public final class BatchingTransport implements Transport {
   private final class BatchingNioTransport extends NioTransport {
     @Override
     public IoHandlerFactory ioHandlerFactory() {
-      return BatchingSelectStrategy.createIoHandlerFactory(BatchingTransport::createInterval);
+      return BatchingSelectStrategy.createIoHandlerFactory(MIN_ITERATION_INTERVAL);
     }
 
     @Override

@@ -7,8 +7,8 @@ import java.time.Duration;
 /**
  * The rule by which a server's threads batch their work. A thread starts at most one pass in each
  * interval, so the inputs of an interval share a wake-up and its system calls. The first input
- * after an idle period is not delayed. The interval grows with the work of a pass, by default up to
- * twice its minimum. See journal/network-cost.md and journal/commit-batching.md.
+ * after an idle period is not delayed. The interval grows with the work of a pass, up to twice its
+ * minimum. See journal/network-cost.md and journal/commit-batching.md.
  */
 public final class BatchInterval {
   /**
@@ -17,22 +17,14 @@ public final class BatchInterval {
    */
   public static final long TICK_NANOS = MILLISECONDS.toNanos(8);
 
-  private static final int DEFAULT_INTERVAL_TO_WORK_RATIO = 10;
+  /** A thread that works for more than one part in this many of its time waits longer. */
+  private static final int INTERVAL_TO_WORK_RATIO = 10;
 
   private final long minNanos;
-  private final long maxNanos;
-  private final int intervalToWorkRatio;
   private long intervalNanos;
 
   public BatchInterval(Duration minInterval) {
-    this(minInterval, minInterval.multipliedBy(2), DEFAULT_INTERVAL_TO_WORK_RATIO);
-  }
-
-  /** A thread that works for more than one part in {@code intervalToWorkRatio} waits longer. */
-  public BatchInterval(Duration minInterval, Duration maxInterval, int intervalToWorkRatio) {
-    this.intervalToWorkRatio = intervalToWorkRatio;
     minNanos = minInterval.toNanos();
-    maxNanos = maxInterval.toNanos();
     intervalNanos = minNanos;
   }
 
@@ -42,7 +34,7 @@ public final class BatchInterval {
   }
 
   public void recordPass(long workNanos) {
-    intervalNanos = Math.clamp(workNanos * intervalToWorkRatio, minNanos, maxNanos);
+    intervalNanos = Math.clamp(workNanos * INTERVAL_TO_WORK_RATIO, minNanos, 2 * minNanos);
   }
 
   /** Returns the time from the start of the last pass to the earliest start of the next one. */

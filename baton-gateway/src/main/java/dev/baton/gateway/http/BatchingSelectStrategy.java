@@ -13,7 +13,6 @@ import java.nio.channels.spi.SelectorProvider;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 
 /** Lets an event loop start at most one iteration in each {@link BatchInterval}. */
 public final class BatchingSelectStrategy implements SelectStrategy {
@@ -26,10 +25,10 @@ public final class BatchingSelectStrategy implements SelectStrategy {
   private long iterationStartNanos;
   private boolean mayHaveBlocked = true;
 
-  BatchingSelectStrategy(BatchInterval interval, MonotonicClock clock, LongConsumer parker) {
+  BatchingSelectStrategy(Duration minInterval, MonotonicClock clock, LongConsumer parker) {
     this.clock = clock;
     this.parker = parker;
-    this.interval = interval;
+    interval = new BatchInterval(minInterval);
     iterationStartNanos = clock.getNanos() - interval.getNanos();
   }
 
@@ -37,14 +36,10 @@ public final class BatchingSelectStrategy implements SelectStrategy {
     return createIoHandlerFactory(DEFAULT_MIN_INTERVAL);
   }
 
-  public static IoHandlerFactory createIoHandlerFactory(Duration minInterval) {
-    return createIoHandlerFactory(() -> new BatchInterval(minInterval));
-  }
-
   /** Uses epoll if its native library can be loaded, and otherwise NIO. */
-  public static IoHandlerFactory createIoHandlerFactory(Supplier<BatchInterval> intervals) {
+  public static IoHandlerFactory createIoHandlerFactory(Duration minInterval) {
     SelectStrategyFactory strategies =
-        () -> new BatchingSelectStrategy(intervals.get(), System::nanoTime, LockSupport::parkNanos);
+        () -> new BatchingSelectStrategy(minInterval, System::nanoTime, LockSupport::parkNanos);
     return Epoll.isAvailable()
         ? EpollIoHandler.newFactory(/* maxEvents= */ 0, strategies)
         : NioIoHandler.newFactory(SelectorProvider.provider(), strategies);

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.port.BatchInterval;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,8 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BatchingSelectStrategyTest {
   private long nowNanos;
   private final BatchingSelectStrategy strategy =
-      new BatchingSelectStrategy(
-          new BatchInterval(Duration.ofMillis(2)), () -> nowNanos, nanos -> nowNanos += nanos);
+      new BatchingSelectStrategy(Duration.ofMillis(2), () -> nowNanos, nanos -> nowNanos += nanos);
 
   @ParameterizedTest
   @CsvSource({"50, 2000", "300, 3000", "1000, 4000", "9000, 9000"})
@@ -37,8 +35,7 @@ class BatchingSelectStrategyTest {
 
   @Test
   void pollsSocketsAfterEachPause() throws Exception {
-    var idleStrategy =
-        new BatchingSelectStrategy(new BatchInterval(Duration.ofMillis(1)), () -> 0, _ -> {});
+    var idleStrategy = new BatchingSelectStrategy(Duration.ofMillis(1), () -> 0, _ -> {});
 
     assertThat(idleStrategy.calculateStrategy(() -> 3, /* hasTasks= */ false)).isEqualTo(3);
   }
