@@ -46,3 +46,7 @@ At 6,000 calls/s on 2 cores a region, with caps of 125 queries a second. Times a
 | Isolation of b | 617/2,010; 480/1,949 | 567/1,974; 414/1,518 | 679/2,697 | 610/2,038 |
 
 Every region's failure now costs a third of the cap for 2.6 s, instead of one region's costing most of it, so the isolation of b got worse. No query got a 429.
+
+Four faults at full size then had a p50/p99 with deduplication of 818/2,454, 695/2,249, 694/2,204 and 697/2,525 ms, against 781/2,382 and 797/3,613 before, and a later build 833/2,484 and 607/2,558. So the p99 is at its target, not below it.
+What remains is the cap at the provider without deduplication, whose 1,000 calls need over 2 s, and the survivors' saturated cores.
+A share now also starts with its burst of a quarter, which raises the first half second's simulated queries from 130 to 240. That was not measured on a cluster by itself.

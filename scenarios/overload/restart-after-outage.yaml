@@ -1,4 +1,5 @@
 # All regions are down for two minutes, so most timers and signals are overdue at the restart.
+# On 8 cores the retries saturate the load generator, and the run fails on unread final statuses.
 extends: ../base/overload-limits.yaml
 duration: 215s
 cluster: {client_failover: sdk}
