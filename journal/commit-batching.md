@@ -31,7 +31,7 @@ The first change gained nothing measurable. The search for the oldest retained e
 At 300 calls/s the sum fell from 2,160 to 1,440 µs a call, with the same median delay of 56 ms. **That is still far from half of Restate's CPU.** Nearly every tick has an entry at that rate,
 so only a longer tick would help, and the median delay already misses its target.
 
-**At peak load, before the last two rows, the sum fell from 69 to 54 µs on three regions, and from 39 to 27 on two,** in one run each. That is less than the fixed costs above had suggested.
+**At peak load, before the last two rows, the sum fell from 69 to 54 µs on three regions, and from 39 to 27 on two,** in one run each. With all rows it was 47 and 27. That is less gain than the fixed costs above had suggested.
 Wrong guess: a profile's share of samples gave 30 µs, but it [understates threads that run in bursts](network-cost.md#the-unsampled-time-was-a-sampling-error). Peer I/O had half of those samples.
 
 With `-XX:ActiveProcessorCount=8`, and so two loops for peers, native epoll and one loop for the connections of a commit together took peer I/O from 61 to 55 µs, while the other threads differed by 2%.
