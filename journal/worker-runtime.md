@@ -93,6 +93,7 @@ which every collector reports. G1 reports several times in a cycle, at first wit
   A prefetched task's empty update costs one more command.
 
 `overload/long-tasks`, with 630,000 tasks and heaps of 1,200 MiB, passed once: no stall, no full collection, a p99 of 277 ms, and pauses of up to 510 ms on its two cores a region.
+The build before these changes passed it too, with a p99 of 555 ms and no full collection either, so at this scale the scenario does not reproduce the pauses of 2 to 3 s.
 
 ## A returning worker
 
@@ -112,7 +113,7 @@ The simulation's model worker loads the task wherever the SDK would adopt it, an
 
 Groups return to the worker that lost them. The first version remembered every former owner, including those of planned moves, and so returned the wrong half.
 
-In `overload/worker-pause`, the stall of a 2 s pause ended after 2.9 and 2.5 s, against 3.2 s before on a slower engine. **Adoption does not shorten that stall:** it is the lease of 1.5 s, and the other regions' replays of the tasks
+In `overload/worker-pause`, the stall of a 2 s pause ended after 2.9 and 2.5 s, and in a second run after 2.7 and 3.0 s, against 3.2 s before on a slower engine. **Adoption does not shorten that stall:** it is the lease of 1.5 s, and the other regions' replays of the tasks
 that became due meanwhile. It spares the returning worker its replays. A longer lease for a region's only worker would hide a pause of 2 s, and delay every real loss by as much; it was not built.
 
 ## A deployment
@@ -129,7 +130,7 @@ Each region's only worker is stopped and then started, 25 s apart, at 7,500 call
 The stalls came when tasks reached the new JVM, whose compiler needs about half a core for 30 s. Wrong guess in the second row: that a group had 1,000 tasks, as at full size. It had 260, so the pace was the old one,
 and a single report of the queueing delay was short often enough to let every step pass.
 
-At full size, `peak-deployment` had no stall in the restarts, and a highest p99.9 of 400, 560 and 560 ms. **The target of 400 ms is missed.** While its owner is in another region, a task that must be loaded
+At full size, `peak-deployment` had no stall in the restarts of two runs, and a highest p99.9 of 400, 560 and 560 ms, and of 797, 550 and 620. **The target of 400 ms is missed.** While its owner is in another region, a task that must be loaded
 waits for three round trips of up to 80 ms, and a pause of that worker adds 100 to 200 ms.
 
 ## Sessions on their own threads
