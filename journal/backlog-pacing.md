@@ -61,7 +61,7 @@ Single runs at the same load. Only the unpaced restart had the usual status read
 
 | Scenario | Unpaced | Paced |
 |---|---|---|
-| `timer-burst`: 60,000 timers | Drained in 8 s. 10,900 overdue calls that followed a call, a signal or a start, and two further stalls. 97.3% of the starts acknowledged within 15 s. | First version: drained in 13 s, 235 such calls, and all starts acknowledged. |
+| `timer-burst`: 60,000 timers | Drained in 8 s. 10,900 overdue calls that followed a call, a signal or a start, and two further stalls. 97.3% of the starts acknowledged within 15 s. | First version: drained in 13 s, 235 such calls, and all starts acknowledged. Final version: 12 s, and no such call. |
 | `signal-burst`: 60,000 signals, which admission limits | Not run | Done in 13 s without a stall, at a p99 of 691 ms |
 | `restart-after-outage` | A stall until 59 s after the heal, and under 1% of the starts acknowledged within 15 s. 100,000 overdue calls that followed a call, a signal or a start. The load generator was saturated, at 16 GiB. | A stall until 54 s after the heal, and 3,100 such calls. It **fails**: 737 final statuses were not read in time, and under 1% of the starts were acknowledged within 15 s. The load generator lagged for 47% of the run with its retries, so the servers' part in that is unknown. |
 | `http1-provider` | Not run again | Not run |

@@ -3,7 +3,7 @@
 extends: ../base/overload-limits.yaml
 duration: 215s
 cluster: {client_failover: sdk}
-# The load generator keeps every unanswered request, and would need 16 GiB for the usual reads.
+# Few reads spare the load generator, which keeps every unanswered request. It still needs 16 GiB.
 workload: {status_reads_per_second: 100}
 faults:
   - {at: 1s, duration: 120s, target: all, inject: {kind: crash}, stops_quorum: true}
