@@ -1,8 +1,8 @@
 package dev.baton.cli;
 
-import java.net.http.HttpClient;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.json.JsonCodec;
+import java.net.http.HttpClient;
 import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -10,8 +10,8 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 
 /**
- * Initializes the TLS, HTTP and JSON classes on other cores while picocli parses the arguments. No result
- * is used, and nothing is sent. See journal/feature-timings.md.
+ * Initializes the TLS, HTTP and JSON classes on other cores while picocli parses the arguments. No
+ * result is used, and nothing is sent. See journal/feature-timings.md.
  */
 final class ClientPreloader {
   private ClientPreloader() {}

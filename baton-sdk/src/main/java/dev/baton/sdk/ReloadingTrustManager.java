@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads the trusted certificates for each full handshake, so that an authority can be replaced. */
@@ -71,7 +70,8 @@ final class ReloadingTrustManager extends X509ExtendedTrustManager {
       latest = loader.get();
     } catch (IllegalArgumentException e) {
       // A static logger would make every CLI command configure logging.
-      LoggerFactory.getLogger(ReloadingTrustManager.class).warn("Keeping the previously trusted certificates: {}", e.getMessage());
+      LoggerFactory.getLogger(ReloadingTrustManager.class)
+          .warn("Keeping the previously trusted certificates: {}", e.getMessage());
     }
     return (X509ExtendedTrustManager) latest.getTrustManagers()[0];
   }
