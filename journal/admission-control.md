@@ -120,3 +120,16 @@ Not tried: all IDs on one shard, a storm of new connections, and more than three
 - It read the status of every refused start at once, and repeated that read until it was answered, which was a second overload. Those reads now happen at the end of the run.
 - It omits a surge's requests while its own threads lag by 50 ms, and reports the rate that it offered.
 - On two cores it sends at most about 3,500 starts/s, three times the capacity of regions of two cores. So the cases at ten times the capacity give each region one core.
+
+## A host that withholds half of the CPU
+
+Three full-size runs of `main-job` at `48ef3d26` met a contended host, and all failed.
+
+| Seed | Wait of the virtual CPUs for the host | Result |
+|---|---|---|
+| 62031 | 5,730 s; 42 to 48% steal time | 1,754 violations of P6, and 298,259 final statuses not read in time. 20,342 calls/s before the crash and 12,868 overall, with delays up to 88 s. The load generator lagged throughout. |
+| 62032 | 7,876 s | Stopped after 600 s, without output |
+| 62033 | 888 s | Exit code 1 after 287 s. Its output was not kept. The stopped run's files may have filled the disk. |
+
+The first is no measure of speed, but it shows what admission does not cover: the preloaded tasks alone exceeded the capacity, and some were idle for 82 s.
+Seed 62031 then passed at `645b8d17`, which differs only in formatting and documents, with a wait of 73 s.
