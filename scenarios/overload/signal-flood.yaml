@@ -1,7 +1,7 @@
-# Twenty times the signals for 30 s. They cause no calls, and must not displace the starts.
-extends: ../base/overload-limits.yaml
+# Thirty times the signals for 30 s. They cause no calls, and must not displace the starts.
+extends: ../base/overload-one-core.yaml
 duration: 60s
 faults:
-  - {at: 10s, duration: 30s, inject: {kind: overload, signals_per_second: 15000}}
+  - {at: 10s, duration: 30s, inject: {kind: overload, signals_per_second: 9000}}
 expect:
-  overload: {min_surge_calls_per_second: 6750}
+  overload: {min_surge_calls_per_second: 2700}

@@ -4,13 +4,13 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.admission.ShardAdmission;
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.EntryView;
 import dev.baton.core.apply.StateMachine;
 import dev.baton.core.leader.LoadDecision;
 import dev.baton.core.leader.ResultOutbox;
 import dev.baton.core.leader.ShardLeader;
-import dev.baton.core.leader.StartAdmission;
 import dev.baton.core.leader.SuspectTasks;
 import dev.baton.core.leader.TermStartClock;
 import dev.baton.core.leader.WorkerDirectory;
@@ -64,7 +64,7 @@ public final class Shard {
             environment,
             new TermStartClock(settings.region(), environment),
             new ResultOutbox(settings.shard(), environment),
-            new StartAdmission(),
+            new ShardAdmission(),
             new SuspectTasks());
     historyLoader = new HistoryLoader(environment);
     samples = new SampleSender(settings, historyLoader, environment.monotonicClock().getNanos());
@@ -86,7 +86,14 @@ public final class Shard {
   }
 
   public void applyEntry(long index, long term, EntryView entry) {
-    replica.admission().observeEntry(entry.getOtherFields());
+    replica
+        .admission()
+        .observeEntry(
+            entry.getOtherFields(),
+            entry.getReportCount(),
+            /* isOwnEntry= */ leader != null,
+            replica.environment().allowance().get(),
+            requireNonNull(loaded).state().getTasks().getLiveTaskCount());
     replica.suspects().observeEntry(entry);
     if (leader != null && leader.isNextEntry(term, entry.getOtherFields())) {
       leader.applyEntry(index, entry);

@@ -9,6 +9,7 @@ import dev.baton.core.admission.Allowance;
 import dev.baton.core.admission.Resource;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.StepDefinition;
 import java.time.Duration;
 import java.util.List;
@@ -137,6 +138,16 @@ class BacklogPacingTest extends ShardFixture {
         .filteredOn(HistoryEvent::hasStepCompleted)
         .extracting(event -> event.getStepCompleted().getStepIndex())
         .containsExactly(0, 1);
+  }
+
+  /** The overload concerns the running tasks, and would refuse this start. */
+  @Override
+  ResultCode startTask(String taskId) {
+    Allowance current = allowance;
+    allowance = Allowance.UNLIMITED;
+    ResultCode code = super.startTask(taskId);
+    allowance = current;
+    return code;
   }
 
   /** Leaves the gateway with capacity, and the server overloaded. */

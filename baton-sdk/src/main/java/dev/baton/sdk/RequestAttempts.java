@@ -129,6 +129,7 @@ final class RequestAttempts implements AutoCloseable {
     var failover =
         new FailoverRequest<R>(
             policy, !sample.method().equals("GET"), retryRule, this::startAttempt, startNanos);
+    failover.enableRetryBudget();
     if (sample.bodyPublisher().stream()
         .anyMatch(body -> body.contentLength() > MAX_SMALL_BODY_BYTES)) {
       failover.markLargeUpload(

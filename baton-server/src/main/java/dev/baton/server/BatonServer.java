@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import dev.baton.core.Shard;
+import dev.baton.core.admission.AdmissionController;
 import dev.baton.core.port.MinimumCommitLatency;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
@@ -45,8 +46,8 @@ import dev.baton.server.routing.ClusterRouter;
 import dev.baton.server.security.ProviderCertificates;
 import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.shard.LocalShards;
-import dev.baton.server.shard.OverloadDetector;
 import dev.baton.server.shard.ResourceUsage;
+import dev.baton.server.shard.StorageMonitor;
 import dev.baton.server.worker.WorkerEndpoint;
 import dev.baton.transport.NettyPeerTransport;
 import dev.baton.transport.PeriodicTasks;
@@ -84,7 +85,7 @@ public final class BatonServer implements Closeable {
   private final Closer resources;
   private final LocalMembership membership;
   private final NettyPeerTransport transport;
-  private final OverloadDetector overloadDetector = new OverloadDetector();
+  private final AdmissionController admission = new AdmissionController();
   private final MinimumCommitLatency minimumCommitLatency = new MinimumCommitLatency();
   private final LocalShards shards;
   private final NodeStatusExchange exchange;
@@ -144,14 +145,15 @@ public final class BatonServer implements Closeable {
                 security.getPeerTls(),
                 membership));
     resources.register(transport::close);
-    shards = new LocalShards(overloadDetector);
+    shards = new LocalShards();
     resources.register(shards::close);
     exchange = new NodeStatusExchange(transport, System::nanoTime);
     samples =
         new PeerSampleExchange(
             node, membership::getPlacement, transport, System::nanoTime, InstantSource.system());
     var directory = new ClusterDirectory(node, membership::getPlacement, shards, exchange);
-    router = new ClusterRouter(node.name(), shards, transport, directory, System::nanoTime);
+    router =
+        new ClusterRouter(node.name(), shards, transport, directory, admission, System::nanoTime);
     var rateBudget = new RateBudgetChannel(transport, directory);
     gateway = new HttpEffectGateway(config.providers(), rateBudget);
     resources.register(gateway::close);
@@ -173,7 +175,7 @@ public final class BatonServer implements Closeable {
     metrics
         .getRegistry()
         .getPrometheusRegistry()
-        .register(new StateCollector(monitor, gateway, shards, security));
+        .register(new StateCollector(monitor, gateway, shards, admission, security));
     membership.loadFile(journal.getFounderId());
     var membershipClient = new MembershipClient(router, membership);
     transport.start();
@@ -187,6 +189,7 @@ public final class BatonServer implements Closeable {
         new HttpApi(
             new ApiBackend(
                 router,
+                admission,
                 monitor,
                 membershipClient,
                 new DataLossChannel(transport, membership, journal),
@@ -201,7 +204,12 @@ public final class BatonServer implements Closeable {
     loadMonitor.setHttpEventLoops(listener.listEventLoops());
     resources
         .register(new PeriodicTasks("load-monitor"))
-        .scheduleTask(LoadMonitor.TICK_INTERVAL, loadMonitor::tick);
+        .scheduleTask(
+            LoadMonitor.TICK_INTERVAL,
+            () -> {
+              loadMonitor.tick();
+              admission.updateLoad(loadMonitor.getLoad());
+            });
     logger.info(
         "Started node={} region={} address={} listen_address={}",
         node.name(),
@@ -318,14 +326,16 @@ public final class BatonServer implements Closeable {
     controlTasks.scheduleTask(LeaderBalancer.TICK_INTERVAL, balancer::tick);
     controlTasks.scheduleTask(
         PROBE_INTERVAL, () -> gateway.probeProviders(directory.listUnreachableProviders()));
+    var storage = new StorageMonitor();
     // Has its own thread, because a failing disk can block it.
     resources
         .register(new PeriodicTasks("resource-usage"))
         .scheduleTask(
             SAMPLING_INTERVAL,
             () ->
-                overloadDetector.recordUsage(
-                    ResourceUsage.measureUsage(fileStore), shards.sumLiveHistoryBytes()));
+                admission.setExhaustedStorage(
+                    storage.findExhaustedStorage(
+                        ResourceUsage.measureUsage(fileStore), shards.sumLiveHistoryBytes())));
   }
 
   private Shard createShard(int index, Executor shardExecutor, Executor readExecutor) {
@@ -341,7 +351,8 @@ public final class BatonServer implements Closeable {
             shardExecutor,
             readExecutor,
             minimumCommitLatency,
-            leaderMetrics));
+            leaderMetrics,
+            admission::getAllowance));
   }
 
   private Supplier<NodeStatus> createStatusSupplier() {

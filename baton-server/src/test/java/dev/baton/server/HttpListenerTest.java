@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import dev.baton.core.admission.AdmissionController;
 import dev.baton.harness.system.LoopbackPorts;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.ConfigLoader;
@@ -12,7 +13,6 @@ import dev.baton.server.http.ApiBackend;
 import dev.baton.server.http.HttpApi;
 import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.shard.LocalShards;
-import dev.baton.server.shard.OverloadDetector;
 import dev.baton.server.worker.WorkerEndpoint;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -35,7 +35,7 @@ class HttpListenerTest {
   private static final Duration WORKER_IDLE_TIMEOUT = Duration.ofSeconds(3);
 
   @TempDir private Path directory;
-  private final LocalShards shards = new LocalShards(new OverloadDetector());
+  private final LocalShards shards = new LocalShards();
   private final WorkerEndpoint workers = new WorkerEndpoint("a1", shards);
   private final CountDownLatch requestsStarted = new CountDownLatch(HttpListener.THREAD_COUNT);
   private final CompletableFuture<Void> requestsReleased = new CompletableFuture<>();
@@ -92,6 +92,7 @@ class HttpListenerTest {
     var backend =
         new ApiBackend(
             /* router= */ null,
+            new AdmissionController(),
             /* monitor= */ null,
             /* membership= */ null,
             /* lossAcceptor= */ null,

@@ -4,8 +4,8 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
 
 import dev.baton.core.Shard;
+import dev.baton.core.admission.AdmissionController;
 import dev.baton.core.admission.Allowance;
-import dev.baton.core.admission.Resource;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.MinimumCommitLatency;
 import dev.baton.core.port.ShardEnvironment;
@@ -15,6 +15,8 @@ import dev.baton.core.port.WorkerSession;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.ServerLoad;
+import dev.baton.protocol.StageDelay;
 import dev.baton.raft.Entry;
 import dev.baton.simulation.raft.SavedState;
 import dev.baton.simulation.raft.SimulatedReplica;
@@ -36,6 +38,7 @@ final class ServerProcess {
   final SimulatedThread gatewayThread;
   final Shard shard;
 
+  private final AdmissionController admission = new AdmissionController();
   private final Cluster cluster;
   private final Machine machine;
   private final List<WorkerSession> sessions = new ArrayList<>();
@@ -77,10 +80,20 @@ final class ServerProcess {
 
   /**
    * Alternates between spare capacity and a delay at which backlogs get only their minimum rate.
+   * Every fourth such delay begins with a second in which starts and signals are refused.
    */
   private Allowance computeAllowance() {
-    boolean isBusy = (cluster.scheduler.getNowMillis() / 3_000 + region) % 2 == 0;
-    return Allowance.UNLIMITED.withCpuRatio(0.5).withPressure(Resource.COMMITS, isBusy ? 200 : 0);
+    long nowMillis = cluster.scheduler.getNowMillis();
+    long phase = nowMillis / 3_000 + region;
+    boolean isCutOff = phase % 8 == 0 && nowMillis % 3_000 < 1_000;
+    int delayMillis = isCutOff ? 2_000 : phase % 2 == 0 ? 200 : 0;
+    admission.updateLoad(
+        ServerLoad.newBuilder()
+            .setCpuUsedMillicores(500)
+            .setCpuAvailableMillicores(1_000)
+            .setCommits(StageDelay.newBuilder().setStandingMillis(delayMillis))
+            .build());
+    return admission.getAllowance();
   }
 
   long getAppliedIndex() {

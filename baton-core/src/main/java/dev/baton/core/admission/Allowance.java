@@ -13,12 +13,13 @@ public final class Allowance {
           Arrays.stream(CLASSES).map(unused -> Pressure.NONE).toArray(Pressure[]::new), 0);
 
   /** A saturated CPU proves no overload: compilers use it, and batches grow with the load. */
-  private static final double MIN_GROWTH_GAIN = 0.25;
+  private static final double MIN_GROWTH_GAIN = 1;
 
   /** A class causes only a part of the CPU use, so it can grow faster than the whole. */
   private static final double GROWTH_GAIN_PER_SPARE_CPU = 2;
 
   private static final double MIN_CPU_RATIO = 0.01;
+  private static final double SATURATED_CPU_RATIO = 0.9;
 
   /** The highest pressure on each class, by its ordinal. */
   private final Pressure[] pressures;
@@ -33,9 +34,12 @@ public final class Allowance {
   /** Returns this allowance, limited by {@code value} of {@code resource} too. */
   public Allowance withPressure(Resource resource, long value) {
     double ratio = resource.computeRatio(value);
+    // On saturated cores, any work that is refused makes room for the delayed stage.
+    boolean isCpuShared = cpuRatio >= SATURATED_CPU_RATIO && resource.dependsOnCpu();
     Pressure[] raised = null;
     for (WorkClass workClass : CLASSES) {
-      if (resource.limitsClass(workClass) && ratio > getRatio(workClass)) {
+      if ((resource.limitsClass(workClass) || (isCpuShared && workClass != WorkClass.CONTROL))
+          && ratio > getRatio(workClass)) {
         raised = raised == null ? pressures.clone() : raised;
         raised[workClass.ordinal()] = new Pressure(resource, value);
       }
@@ -44,10 +48,15 @@ public final class Allowance {
   }
 
   /**
-   * {@code newCpuRatio} is the used fraction of the available CPU. It only slows a surge's rise.
+   * {@code newCpuRatio} is the used fraction of the available CPU. By itself it only slows the rise
+   * of a surge. It must be set before the pressures.
    */
   public Allowance withCpuRatio(double newCpuRatio) {
     return new Allowance(pressures, newCpuRatio);
+  }
+
+  double getCpuRatio() {
+    return cpuRatio;
   }
 
   /** Returns the pressure that limits {@code workClass} most. */
@@ -85,12 +94,12 @@ public final class Allowance {
 
   /** Returns a sentence without its subject and period, such as "limits reads: its heap ...". */
   public String describeRefusal(WorkClass workClass) {
-    return "limits %s: %s"
-        .formatted(
-            workClass.getDescription(),
-            isAboveTarget(workClass)
-                ? getPressure(workClass).describeCause()
-                : "their rate has risen faster than its spare capacity allows");
+    return "limits "
+        + workClass.getDescription()
+        + ": "
+        + (isAboveTarget(workClass)
+            ? getPressure(workClass).describeCause()
+            : "their rate is far above the usual one");
   }
 
   private double getRatio(WorkClass workClass) {

@@ -13,7 +13,11 @@ public final class DecayingRate {
   }
 
   public void recordEvent(long nowNanos) {
-    ratePerSecond = getRatePerSecond(nowNanos) + 1e9 / timeConstantNanos;
+    recordEvents(1, nowNanos);
+  }
+
+  void recordEvents(int count, long nowNanos) {
+    ratePerSecond = getRatePerSecond(nowNanos) + count * 1e9 / timeConstantNanos;
     lastEventNanos = nowNanos;
   }
 

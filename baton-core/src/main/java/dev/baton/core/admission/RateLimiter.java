@@ -18,9 +18,6 @@ import java.time.Duration;
  * thread-safe.
  */
 public final class RateLimiter {
-  /** Covers random arrivals, and demand that grows steadily. */
-  private static final double USUAL_RATE_MARGIN = 1.25;
-
   /** The bucket outlasts the delays of a takeover, so that it refuses nothing of the usual rate. */
   private static final double BURST_SECONDS = 3;
 
@@ -32,13 +29,22 @@ public final class RateLimiter {
   /** For so long after a refusal, the admitted rate is the limit and not the demand. */
   private static final long LIMITED_PERIOD_NANOS = SECONDS.toNanos(2);
 
-  private static final Duration USUAL_TIME_CONSTANT = Duration.ofSeconds(10);
+  /** The usual rate doubles in 70 s at most, so that the beginning of a surge does not raise it. */
+  private static final double MAX_USUAL_GROWTH_PER_SECOND = 0.01;
+
+  /** Until then a stream has too little history, and its mean rate is its usual one. */
+  private static final long LEARNING_PERIOD_NANOS = SECONDS.toNanos(30);
 
   private final WorkClass workClass;
   private final DecayingRate recentRate = new DecayingRate(Duration.ofSeconds(1));
 
   /** Runs on {@link #unlimitedNanos}, so it neither learns a surge nor forgets during one. */
-  private final DecayingRate usualRate = new DecayingRate(USUAL_TIME_CONSTANT);
+  private final DecayingRate meanRate = new DecayingRate(Duration.ofSeconds(10));
+
+  private double usualPerSecond = MIN_RATE_PER_SECOND;
+
+  /** The recent rate without its bursts, each of which would otherwise raise the limit. */
+  private double sustainedPerSecond = MIN_RATE_PER_SECOND;
 
   private long unlimitedNanos;
   private long remainingLimitedNanos;
@@ -53,13 +59,27 @@ public final class RateLimiter {
   /** Returns whether one unit of work is admitted, and counts it. */
   public boolean tryAcquire(Allowance allowance, long nowNanos) {
     double elapsedSeconds = advanceTime(nowNanos) / 1e9;
-    double usualPerSecond = usualRate.getRatePerSecond(unlimitedNanos);
-    tokenDeficit =
-        isEnforced(allowance, usualPerSecond)
-            ? Math.max(0, tokenDeficit - elapsedSeconds * computeLimit(allowance, nowNanos))
-            : 0;
+    double meanPerSecond = meanRate.getRatePerSecond(unlimitedNanos);
+    double recentPerSecond = Math.max(MIN_RATE_PER_SECOND, recentRate.getRatePerSecond(nowNanos));
+    if (isEnforced(allowance)) {
+      double growthFactor = allowance.getGrowthFactor(workClass);
+      sustainedPerSecond =
+          Math.min(
+              recentPerSecond,
+              sustainedPerSecond * Math.exp(Math.max(0, growthFactor - 1) * elapsedSeconds));
+      // The mean of a stream that began with a flood is no usual rate.
+      double margin = unlimitedNanos < LEARNING_PERIOD_NANOS ? 1 : workClass.getUsualRateMargin();
+      double limitPerSecond =
+          Math.max(
+              allowance.getShare(workClass) * margin * usualPerSecond,
+              growthFactor * sustainedPerSecond);
+      tokenDeficit = Math.max(0, tokenDeficit - elapsedSeconds * limitPerSecond);
+    } else {
+      sustainedPerSecond = recentPerSecond;
+      tokenDeficit = 0;
+    }
     if (allowance.isCutOff(workClass)
-        || tokenDeficit + 1 > Math.max(MIN_BURST_COUNT, BURST_SECONDS * usualPerSecond)) {
+        || tokenDeficit + 1 > Math.max(MIN_BURST_COUNT, BURST_SECONDS * meanPerSecond)) {
       remainingLimitedNanos = LIMITED_PERIOD_NANOS;
       return false;
     }
@@ -73,30 +93,20 @@ public final class RateLimiter {
     advanceTime(nowNanos);
     tokenDeficit = 0;
     countWork(nowNanos);
+    sustainedPerSecond = Math.max(MIN_RATE_PER_SECOND, recentRate.getRatePerSecond(nowNanos));
   }
 
   /** Without a history to compare with, only pressure shows that a rate is too high. */
-  private boolean isEnforced(Allowance allowance, double usualPerSecond) {
+  private boolean isEnforced(Allowance allowance) {
     return allowance.isAboveTarget(workClass)
         || remainingLimitedNanos > 0
-        || (unlimitedNanos >= USUAL_TIME_CONSTANT.toNanos()
-            && usualPerSecond >= MIN_RATE_PER_SECOND);
-  }
-
-  private double computeLimit(Allowance allowance, long nowNanos) {
-    return Math.max(
-        allowance.getShare(workClass)
-            * Math.max(
-                MIN_RATE_PER_SECOND,
-                USUAL_RATE_MARGIN * usualRate.getRatePerSecond(unlimitedNanos)),
-        allowance.getGrowthFactor(workClass)
-            * Math.max(MIN_RATE_PER_SECOND, recentRate.getRatePerSecond(nowNanos)));
+        || (unlimitedNanos >= LEARNING_PERIOD_NANOS && usualPerSecond > 2 * MIN_RATE_PER_SECOND);
   }
 
   private void countWork(long nowNanos) {
     recentRate.recordEvent(nowNanos);
     if (remainingLimitedNanos == 0) {
-      usualRate.recordEvent(unlimitedNanos);
+      meanRate.recordEvent(unlimitedNanos);
     }
   }
 
@@ -108,6 +118,14 @@ public final class RateLimiter {
     long limitedNanos = Math.min(elapsedNanos, remainingLimitedNanos);
     remainingLimitedNanos -= limitedNanos;
     unlimitedNanos += elapsedNanos - limitedNanos;
+    double maxUsualPerSecond =
+        unlimitedNanos < LEARNING_PERIOD_NANOS
+            ? Double.POSITIVE_INFINITY
+            : usualPerSecond
+                * (1 + MAX_USUAL_GROWTH_PER_SECOND * (elapsedNanos - limitedNanos) / 1e9);
+    usualPerSecond =
+        Math.clamp(
+            meanRate.getRatePerSecond(unlimitedNanos), MIN_RATE_PER_SECOND, maxUsualPerSecond);
     return elapsedNanos;
   }
 }

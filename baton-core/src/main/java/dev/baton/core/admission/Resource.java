@@ -13,21 +13,23 @@ import java.util.Arrays;
  * and the classes whose refusal relieves it.
  */
 public enum Resource {
-  HTTP_THREADS("its HTTP threads are delayed by %d ms", 400, READ, START, SIGNAL, CONTROL),
-  SHARD_THREADS("its shard threads are delayed by %d ms", 400, READ, START, BACKLOG, SIGNAL),
-  RAFT_THREAD("its Raft thread is delayed by %d ms", 400, READ, START, BACKLOG, SIGNAL),
+  HTTP_THREADS("its HTTP threads are delayed by {} ms", 800, READ, START, SIGNAL, CONTROL),
+  SHARD_THREADS("its shard threads are delayed by {} ms", 400, READ, START, BACKLOG, SIGNAL),
+  RAFT_THREAD("its Raft thread is delayed by {} ms", 400, READ, START, BACKLOG, SIGNAL),
   /** The commit latency above its minimum, which includes the delays of disks and followers. */
-  COMMITS("commits are delayed by %d ms", 500, START, BACKLOG, SIGNAL),
-  WORKERS("the workers delay tasks by %d ms", 1_500, START, BACKLOG, SIGNAL),
-  /** The delay of commits or workers, while the server has no spare CPU. */
-  CPU("its CPU is saturated, which delays tasks by %d ms", 500, READ),
-  PROVIDER_BACKLOG("the calls that wait for providers are at %d%% of their limit", 100, START),
-  QUEUED_COMMANDS("its journal has queued_bytes=%d", 4 << 20, START, BACKLOG, SIGNAL, CONTROL),
-  PENDING_REQUESTS("its pending requests hold %d bytes", 32 << 20, READ, START, SIGNAL, CONTROL),
+  COMMITS("commits are delayed by {} ms", 500, START, BACKLOG, SIGNAL),
+  /** The median of all workers, which may run other task types than a start's. */
+  WORKERS("the workers delay tasks by {} ms", 1_500, BACKLOG),
+  WORKERS_OF_TYPE("the workers delay tasks of this type by {} ms", 1_500, START),
+  PROVIDER_BACKLOG("the calls that wait for providers are at {}% of their limit", 100, START),
+  QUEUED_COMMANDS("its journal has queued_bytes={}", 4 << 20, START, BACKLOG, SIGNAL, CONTROL),
+  PENDING_REQUESTS("its pending requests hold {} bytes", 64 << 20, READ, START, SIGNAL, CONTROL),
+  /** HTTP/2 clients interleave their bodies, so of ever more, none would be complete in time. */
+  REQUEST_BODIES("this connection has had many incomplete bodies for {} ms", 1_250, START),
   /** Has no intermediate values, so it is reported only once it is exhausted. */
-  HEAP("its heap is %d%% full", 0, START),
+  HEAP("its heap is {}% full", 0, START),
   /** Is reported like {@link #HEAP}. */
-  DISK("its disk has only free_bytes=%d", 0, START);
+  DISK("its disk has only free_bytes={}", 0, START);
 
   private final String causeFormat;
   private final long limit;
@@ -43,11 +45,20 @@ public enum Resource {
     return (limitedClassMask & workClass.getMask()) != 0;
   }
 
+  /** Returns whether a lack of CPU can cause this resource's delay. */
+  boolean dependsOnCpu() {
+    return switch (this) {
+      case HTTP_THREADS, SHARD_THREADS, RAFT_THREAD, COMMITS, WORKERS -> true;
+      default -> false;
+    };
+  }
+
   double computeRatio(long value) {
     return limit == 0 ? Double.POSITIVE_INFINITY : (double) value / limit;
   }
 
   String describeValue(long value) {
-    return causeFormat.formatted(value);
+    // String.formatted would be a tenth of a refusal's cost.
+    return causeFormat.replace("{}", Long.toString(value));
   }
 }

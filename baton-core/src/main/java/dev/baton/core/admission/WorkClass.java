@@ -1,5 +1,8 @@
 package dev.baton.core.admission;
 
+import dev.baton.protocol.Command;
+import dev.baton.protocol.Query;
+
 /**
  * The work that a server may refuse or defer, from the lowest priority to the highest. Heartbeats,
  * commits and workers' updates have no class, because they are never refused.
@@ -14,7 +17,7 @@ public enum WorkClass {
   START("new tasks", 0.12, 0.4, 1),
   /** Deferred work of running tasks: waiting calls, overdue timers, history loads and catch-up. */
   BACKLOG("backlogs", 0.2, 0.6, 1.5),
-  SIGNAL("signals", 0.16, 1, 2),
+  SIGNAL("signals", 0.2, 1, 2),
   /** Outcomes, cancellations, and the requests of operators. */
   CONTROL("requests", 2, 2, 4);
 
@@ -31,6 +34,18 @@ public enum WorkClass {
     this.zeroShareRatio = zeroShareRatio;
   }
 
+  public static WorkClass classifyCommand(Command command) {
+    return switch (command.getKindCase()) {
+      case START_TASK -> START;
+      case SIGNAL_TASK -> SIGNAL;
+      default -> CONTROL;
+    };
+  }
+
+  public static WorkClass classifyQuery(Query query) {
+    return query.hasGetTask() || query.hasListTasks() ? READ : CONTROL;
+  }
+
   @SuppressWarnings("EnumOrdinal") // A mask is never saved or sent.
   int getMask() {
     return 1 << ordinal();
@@ -38,6 +53,14 @@ public enum WorkClass {
 
   String getDescription() {
     return description;
+  }
+
+  /**
+   * Returns the multiple of the usual rate that has the high priority. It covers random arrivals
+   * and steady growth. Signals also grow with the running tasks, and their clients do not give up.
+   */
+  double getUsualRateMargin() {
+    return this == SIGNAL ? 3 : 1.25;
   }
 
   /** Returns the pressure below which a surge may grow, and above which it must shrink. */

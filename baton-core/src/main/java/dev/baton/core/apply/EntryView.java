@@ -15,6 +15,7 @@ import java.util.List;
  */
 public final class EntryView {
   private final LogEntry otherFields;
+  private int reportCount;
 
   final List<CommandView> commands = new ArrayList<>();
 
@@ -48,6 +49,10 @@ public final class EntryView {
     return otherFields;
   }
 
+  public int getReportCount() {
+    return reportCount;
+  }
+
   public List<String> listUpdatedTaskIds() {
     List<String> taskIds = new ArrayList<>();
     for (CommandView command : commands) {
@@ -70,6 +75,7 @@ public final class EntryView {
       case Command.REPORT_ATTEMPT_FIELD_NUMBER -> {
         var report = new ReportView(field.getSlice());
         taskKeys.add(report.step.task());
+        reportCount++;
         yield report;
       }
       case Command.FIRE_TIMER_FIELD_NUMBER -> {

@@ -2,6 +2,7 @@ package dev.baton.core.leader;
 
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
 
+import dev.baton.core.admission.ShardAdmission;
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.apply.Completion;
@@ -58,7 +59,7 @@ public final class ShardLeader implements ApplyObserver {
       ShardEnvironment environment,
       TermStartClock clock,
       ResultOutbox outbox,
-      StartAdmission admission,
+      ShardAdmission admission,
       SuspectTasks suspects) {}
 
   public ShardLeader(
@@ -93,7 +94,7 @@ public final class ShardLeader implements ApplyObserver {
     loads = new LoadTracker(context, replica.suspects());
     updates = new UpdateProposer(context, owners, dispatcher, reconciliation, loads);
     loads.setWorkers(workers);
-    admission = new CommandAdmission(context, replica.admission());
+    admission = new CommandAdmission(context, replica.admission(), reconciliation);
     timers = new TimerScheduler(context, owners, dispatcher);
     prefetcher = new TaskPrefetcher(context, owners);
     resumer = new SuspensionResumer(context, owners);

@@ -53,7 +53,7 @@ final class AllowanceTest {
 
   @Test
   void letsSurgeRiseFasterWithMoreSpareCpu() {
-    assertThat(Allowance.UNLIMITED.withCpuRatio(1).getGrowthFactor(START)).isEqualTo(1.25);
+    assertThat(Allowance.UNLIMITED.withCpuRatio(1).getGrowthFactor(START)).isEqualTo(2);
     assertThat(Allowance.UNLIMITED.withCpuRatio(0.5).getGrowthFactor(START)).isEqualTo(3);
   }
 }

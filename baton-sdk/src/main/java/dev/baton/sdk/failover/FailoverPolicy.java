@@ -38,15 +38,18 @@ public final class FailoverPolicy {
   private final HedgeDelay readHedgeDelay = new HedgeDelay();
   private final HedgeDelay writeHedgeDelay = new HedgeDelay();
   private final HedgeBudget hedgeBudget = new HedgeBudget();
+  private final RetryBudget retryBudget;
   private long hedgesSuspendedUntilNanos;
 
   public FailoverPolicy(int serverCount, long nowNanos) {
     servers = IntStream.range(0, serverCount).mapToObj(unused -> new Server()).toList();
     hedgesSuspendedUntilNanos = nowNanos;
+    retryBudget = new RetryBudget(nowNanos);
   }
 
   /** Avoided servers come last, except for one probe in each interval. */
   synchronized ServerOrder orderServers(long nowNanos) {
+    retryBudget.recordRequest();
     List<Integer> indexes = new ArrayList<>(IntStream.range(0, servers.size()).boxed().toList());
     indexes.sort(Comparator.comparing(index -> servers.get(index).isAvoided));
     for (int index = 0; index < indexes.getFirst(); index++) {
@@ -74,6 +77,14 @@ public final class FailoverPolicy {
    */
   synchronized void recordOverload(long nowNanos) {
     hedgesSuspendedUntilNanos = nowNanos + OVERLOAD_BACKOFF_NANOS;
+  }
+
+  synchronized boolean tryAcquireRetry(long nowNanos) {
+    return retryBudget.tryAcquireRetry(nowNanos);
+  }
+
+  synchronized void recordSuccessfulRetry() {
+    retryBudget.recordSuccessfulRetry();
   }
 
   /** Records an attempt that has failed, or has been open for the hedge delay. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.math.LongMath;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -75,6 +76,8 @@ public final class FailoverRequest<R> {
   private boolean isBackoffDue;
   private long wakeUpNanos;
   private boolean isAbandoned;
+  private boolean usesRetryBudget;
+  private boolean wasOverloaded;
   private @Nullable ReplyKind resultKind;
   private @Nullable R result;
 
@@ -102,6 +105,11 @@ public final class FailoverRequest<R> {
    */
   public void markLargeUpload(IntConsumer readinessCheckSender) {
     this.readinessCheckSender = readinessCheckSender;
+  }
+
+  /** Lets each attempt after a 429 wait until the client's {@link RetryBudget} permits it. */
+  public void enableRetryBudget() {
+    usesRetryBudget = true;
   }
 
   /** Sends the attempts that are due. Returns false once the request has ended. */
@@ -139,11 +147,15 @@ public final class FailoverRequest<R> {
       recordMiss(serverIndex, attempt, nowNanos);
     } else if (!hasDefiniteReply()) {
       policy.recordAnswer(serverIndex, isWrite, nowNanos - attempt.sentNanos, nowNanos);
+      if (wasOverloaded) {
+        policy.recordSuccessfulRetry();
+      }
       for (int earlierIndex : serverOrder.subList(0, serverOrder.indexOf(serverIndex))) {
         policy.recordLostRace(earlierIndex, nowNanos);
       }
     }
     if (kind == ReplyKind.OVERLOADED) {
+      wasOverloaded = true;
       policy.recordOverload(nowNanos);
       deferRetry(serverIndex, Duration.ofNanos(FailoverPolicy.OVERLOAD_BACKOFF_NANOS), nowNanos);
     }
@@ -189,7 +201,8 @@ public final class FailoverRequest<R> {
 
   private void startTurn(long nowNanos) {
     int serverIndex = serverOrder.get(turnCount++ % serverOrder.size());
-    if (!canSendAttempt(serverIndex, nowNanos)) {
+    if (!canSendAttempt(serverIndex, nowNanos)
+        || (usesRetryBudget && wasOverloaded && !policy.tryAcquireRetry(nowNanos))) {
       endTurn(nowNanos);
     } else {
       awaitedAttempt = new OpenAttempt(nowNanos);
@@ -262,6 +275,7 @@ public final class FailoverRequest<R> {
   }
 
   private void startBackoff(long nowNanos) {
+    // Requests that were refused together must not return together.
     long jitterNanos = ThreadLocalRandom.current().nextLong(1, MAX_BACKOFF_NANOS);
     long retryAfterNanos =
         serverOrder.stream()
@@ -269,7 +283,8 @@ public final class FailoverRequest<R> {
             .min()
             .orElseThrow();
     Duration backoff =
-        retryRule.findBackoff(Duration.ofNanos(Math.max(retryAfterNanos, jitterNanos)));
+        retryRule.findBackoff(
+            Duration.ofNanos(LongMath.saturatedAdd(retryAfterNanos, jitterNanos)));
     isBackoffDue = false;
     if (backoff == null) {
       isAbandoned = true;

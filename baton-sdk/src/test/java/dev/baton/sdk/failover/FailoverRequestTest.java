@@ -110,6 +110,24 @@ class FailoverRequestTest {
   }
 
   @Test
+  void addsAnEighthAtMostWhenEveryServerIsOverloaded() {
+    servers = index -> new Reply(ReplyKind.OVERLOADED, 1);
+
+    sendRequests(1_000, 30);
+
+    assertThat(getAttemptCount()).isBetween(33_000, 33_750);
+  }
+
+  @Test
+  void repeatsEveryRequestThatOnlyTheNearestServerRefuses() {
+    servers = index -> index == 0 ? new Reply(ReplyKind.OVERLOADED, 1) : createNormalReply();
+
+    sendRequests(500, 30);
+
+    assertThat(results).allMatch(result -> result.kind() == ReplyKind.SUCCESS);
+  }
+
+  @Test
   void reportsUnknownOutcomeWhenHedgesAreRefused() {
     servers =
         index ->
@@ -251,6 +269,10 @@ class FailoverRequestTest {
     private final FailoverRequest<ReplyKind> failover =
         new FailoverRequest<>(policy, true, backoff -> null, this::sendAttempt, nowNanos);
     private boolean hasEnded;
+
+    Request() {
+      failover.enableRetryBudget();
+    }
 
     void runToEnd() {
       advance();

@@ -1,5 +1,6 @@
 package dev.baton.server.http;
 
+import dev.baton.core.admission.AdmissionController;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.server.cluster.ClusterMonitor;
 import dev.baton.server.cluster.LossAcceptor;
@@ -16,6 +17,7 @@ import io.vertx.ext.web.RoutingContext;
  */
 public record ApiBackend(
     ShardRouter router,
+    AdmissionController admission,
     ClusterMonitor monitor,
     MembershipUpdater membership,
     LossAcceptor lossAcceptor,

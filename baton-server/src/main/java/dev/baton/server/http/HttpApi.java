@@ -13,6 +13,7 @@ import dev.baton.server.http.exchange.ConnectionGuard;
 import dev.baton.server.http.exchange.ErrorCounters;
 import dev.baton.server.http.exchange.FlushBatcher;
 import dev.baton.server.http.exchange.HttpLimits;
+import dev.baton.server.http.exchange.RequestAdmission;
 import dev.baton.server.http.exchange.RequestPipeline;
 import dev.baton.server.http.exchange.UpgradeFilter;
 import dev.baton.server.security.RedactingRouter;
@@ -65,6 +66,7 @@ public final class HttpApi {
         new RequestPipeline(
             new AccessControl(security, config),
             connections,
+            new RequestAdmission(backend.admission(), config.shardCount()),
             limits,
             new ErrorCounters(backend.meterRegistry()));
 

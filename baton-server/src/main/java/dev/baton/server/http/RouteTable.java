@@ -1,6 +1,10 @@
 package dev.baton.server.http;
 
 import static com.google.common.collect.Sets.immutableEnumSet;
+import static dev.baton.core.admission.WorkClass.CONTROL;
+import static dev.baton.core.admission.WorkClass.READ;
+import static dev.baton.core.admission.WorkClass.SIGNAL;
+import static dev.baton.core.admission.WorkClass.START;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_CANCEL;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_RELEASE;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_RETRY;
@@ -17,6 +21,7 @@ import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
 
 import com.google.common.base.Joiner;
+import dev.baton.core.admission.WorkClass;
 import dev.baton.server.config.Role;
 import dev.baton.server.http.endpoint.BulkTaskEndpoints;
 import dev.baton.server.http.endpoint.ClusterEndpoints;
@@ -72,12 +77,11 @@ final class RouteTable {
 
   void addTaskRoutes(TaskCommandEndpoints commands) {
     addHandler(
-        PUT,
-        "/v1/tasks/:id",
-        pipeline.refuseDuringBacklog(pipeline.createHandler(TASK_WRITERS, commands::startTask)));
+        PUT, "/v1/tasks/:id", pipeline.createHandler(TASK_WRITERS, START, commands::startTask));
     addRead("/v1/tasks/:id", TASK_READERS, reads -> reads.tasks()::getStatus);
-    addEndpoint(PUT, "/v1/tasks/:id/signals/:name", TASK_WRITERS, commands::signalTask);
-    addEndpoint(PUT, "/v1/tasks/:id/signals/:name/:signal_id", TASK_WRITERS, commands::signalTask);
+    var signalHandler = pipeline.createHandler(TASK_WRITERS, SIGNAL, commands::signalTask);
+    addHandler(PUT, "/v1/tasks/:id/signals/:name", signalHandler);
+    addHandler(PUT, "/v1/tasks/:id/signals/:name/:signal_id", signalHandler);
     addEndpoint(POST, "/v1/tasks/:id/cancel", TASK_WRITERS, commands::cancelTask);
     addEndpoint(POST, "/v1/tasks/:id/retry", OPERATORS, commands::retryTask);
     addEndpoint(POST, "/v1/tasks/:id/terminate", OPERATORS, commands::terminateTask);
@@ -175,16 +179,21 @@ final class RouteTable {
   private void addRead(String path, Set<Role> roles, Function<ReadEndpoints, Endpoint> selector) {
     Endpoint full = selector.apply(fullReads);
     Endpoint redacted = selector.apply(redactedReads);
-    addEndpoint(
+    // Operators must see and resolve effects during an overload too.
+    WorkClass workClass = roles.contains(CLIENT) ? READ : CONTROL;
+    addHandler(
         GET,
         path,
-        roles,
-        request ->
-            (request.getPrincipal().mayReadPayloads() ? full : redacted).serveRequest(request));
+        pipeline.createHandler(
+            roles,
+            workClass,
+            request ->
+                (request.getPrincipal().mayReadPayloads() ? full : redacted)
+                    .serveRequest(request)));
   }
 
   private void addEndpoint(HttpMethod method, String path, Set<Role> roles, Endpoint endpoint) {
-    addHandler(method, path, pipeline.createHandler(roles, endpoint));
+    addHandler(method, path, pipeline.createHandler(roles, CONTROL, endpoint));
   }
 
   private void addHandler(HttpMethod method, String path, Handler<RoutingContext> handler) {

@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import dev.baton.core.admission.AdmissionController;
+import dev.baton.core.admission.Allowance;
+import dev.baton.core.admission.WorkClass;
 import dev.baton.gateway.HttpEffectGateway;
 import dev.baton.gateway.ProviderStatus;
 import dev.baton.protocol.AttemptStatus;
@@ -22,6 +25,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,16 +36,19 @@ public final class StateCollector implements MultiCollector {
   private final ClusterMonitor monitor;
   private final HttpEffectGateway gateway;
   private final LocalShards shards;
+  private final AdmissionController admission;
   private final ServerSecurity security;
 
   public StateCollector(
       ClusterMonitor monitor,
       HttpEffectGateway gateway,
       LocalShards shards,
+      AdmissionController admission,
       ServerSecurity security) {
     this.monitor = monitor;
     this.gateway = gateway;
     this.shards = shards;
+    this.admission = admission;
     this.security = security;
   }
 
@@ -71,11 +78,19 @@ public final class StateCollector implements MultiCollector {
         "1 while /readyz answers 200.",
         Labels.EMPTY,
         monitor.findNotReadyReason() == null ? 1 : 0);
+    Allowance allowance = admission.getAllowance();
     samples.addGauge(
         "baton_overloaded",
-        "1 while a lagging thread, the heap or the disk makes this server refuse new tasks.",
+        "1 while this server admits less than the usual rate of new tasks.",
         Labels.EMPTY,
-        shards.isOverloaded() ? 1 : 0);
+        allowance.getShare(WorkClass.START) < 1 ? 1 : 0);
+    for (WorkClass workClass : WorkClass.values()) {
+      samples.addGauge(
+          "baton_admission_pressure",
+          "The highest value of a resource that limits the class, divided by its limit.",
+          Labels.of("class", workClass.name().toLowerCase(Locale.ROOT)),
+          allowance.getPressure(workClass).getRatio());
+    }
     samples.addGauge(
         "baton_shard_thread_lag_seconds",
         "The longest current queueing delay of a shard thread.",

@@ -2,6 +2,8 @@ package dev.baton.server.routing;
 
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 
+import dev.baton.core.admission.AdmissionController;
+import dev.baton.core.admission.WorkClass;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.MonotonicClock;
 import dev.baton.core.query.QueryPlanner;
@@ -11,12 +13,10 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.transport.PeerTransport;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,20 +29,10 @@ public final class ClusterRouter implements ShardRouter {
   /** Estimates the memory of a pending request apart from its payload, HTTP state included. */
   private static final int REQUEST_OVERHEAD_BYTES = 2 << 10;
 
-  /** Starts and reads are refused first, so that running tasks keep their signals and outcomes. */
-  private static final long MAX_PENDING_BYTES_FOR_STARTS_AND_READS = 64 << 20;
-
-  private static final long MAX_PENDING_BYTES = 128 << 20;
-  private static final String OVERLOAD_MESSAGE = "This server has too many pending requests.";
-
   private static final Logger logger = LoggerFactory.getLogger(ClusterRouter.class);
 
-  private final Queue<RoutedRequest<?>> pendingRequests = new ConcurrentLinkedQueue<>();
-  private final AtomicLong pendingBytes = new AtomicLong();
-  private final SlowReplicas slowReplicas = new SlowReplicas();
-  private final ReplicaClient client;
-  private final ShardLocator locator;
-  private final MonotonicClock clock;
+  private final Map<Integer, PendingRequests> requestsByShard = new ConcurrentHashMap<>();
+  private final RouterParts parts;
 
   /** Also registers the handlers that pass other servers' requests to {@code localShards}. */
   public ClusterRouter(
@@ -50,43 +40,53 @@ public final class ClusterRouter implements ShardRouter {
       ShardRouter localShards,
       PeerTransport transport,
       ShardLocator locator,
+      AdmissionController admission,
       MonotonicClock clock) {
-    this.client = new ReplicaClient(nodeName, localShards, transport);
-    this.locator = locator;
-    this.clock = clock;
+    var client = new ReplicaClient(nodeName, localShards, transport, admission, clock);
+    parts = new RouterParts(locator, client, new SlowReplicas(), admission, clock);
   }
 
   @Override
   public void submitCommand(int shard, Command command, Consumer<CommandResult> callback) {
-    long maxPendingBytes =
-        command.hasStartTask() ? MAX_PENDING_BYTES_FOR_STARTS_AND_READS : MAX_PENDING_BYTES;
-    if (pendingBytes.get() >= maxPendingBytes) {
-      callback.accept(CommandResults.buildRejection(RESULT_CODE_OVERLOADED, OVERLOAD_MESSAGE));
+    long sizeBytes = (long) command.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+    String refusal =
+        parts.admission().tryReserveMemory(WorkClass.classifyCommand(command), sizeBytes);
+    if (refusal != null) {
+      callback.accept(CommandResults.buildRejection(RESULT_CODE_OVERLOADED, "%s", refusal));
     } else {
-      var request = new RoutedCommand(shard, command, locator, client, clock.getNanos());
-      startRequest(request, command.getSerializedSize(), callback);
+      startRequest(new RoutedCommand(shard, command, parts, getQueue(shard)), sizeBytes, callback);
     }
   }
 
   @Override
   public void submitQuery(int shard, Query query, Consumer<QueryResult> callback) {
-    if (pendingBytes.get() >= MAX_PENDING_BYTES_FOR_STARTS_AND_READS) {
-      callback.accept(QueryPlanner.buildFailure(RESULT_CODE_OVERLOADED, OVERLOAD_MESSAGE));
+    submitQuery(shard, query, () -> false, callback);
+  }
+
+  @Override
+  public void submitQuery(
+      int shard, Query query, BooleanSupplier isAbandoned, Consumer<QueryResult> callback) {
+    long sizeBytes = (long) query.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+    String refusal = parts.admission().tryReserveMemory(WorkClass.classifyQuery(query), sizeBytes);
+    if (refusal != null) {
+      callback.accept(QueryPlanner.buildFailure(RESULT_CODE_OVERLOADED, refusal));
     } else {
-      var request = new RoutedQuery(shard, query, locator, client, slowReplicas, clock.getNanos());
-      startRequest(request, query.getSerializedSize(), callback);
+      var request = new RoutedQuery(shard, query, isAbandoned, parts, getQueue(shard));
+      startRequest(request, sizeBytes, callback);
     }
   }
 
-  private <R> void startRequest(RoutedRequest<R> request, int payloadBytes, Consumer<R> callback) {
-    long sizeBytes = (long) payloadBytes + REQUEST_OVERHEAD_BYTES;
-    pendingBytes.addAndGet(sizeBytes);
+  private PendingRequests getQueue(int shard) {
+    return requestsByShard.computeIfAbsent(shard, _ -> new PendingRequests());
+  }
+
+  private <R> void startRequest(RoutedRequest<R> request, long sizeBytes, Consumer<R> callback) {
     var _ =
         request
             .getResult()
             .thenAccept(
                 result -> {
-                  pendingBytes.addAndGet(-sizeBytes);
+                  parts.admission().releaseMemory(sizeBytes);
                   callback.accept(result);
                 })
             .exceptionally(
@@ -94,24 +94,30 @@ public final class ClusterRouter implements ShardRouter {
                   logger.error("A callback of shard={} failed", request.shard, failure);
                   return null;
                 });
-    pendingRequests.add(request);
-    request.advance(locator.findLeader(request.shard), clock.getNanos());
+    request.advance(parts.locator().findLeader(request.shard), parts.clock().getNanos());
   }
 
-  /** Retries and times out pending requests. */
+  /** Retries and times out the requests that are due. */
   public void tick() {
-    long nowNanos = clock.getNanos();
-    Map<Integer, Optional<String>> leadersByShard = new HashMap<>();
-    pendingRequests.removeIf(
-        request -> {
-          Optional<String> leaderName =
-              leadersByShard.computeIfAbsent(request.shard, this::findLeader);
-          request.advance(leaderName.orElse(null), nowNanos);
-          return request.isDone();
+    requestsByShard.forEach(
+        (shard, requests) -> {
+          if (requests.hasRequests()) {
+            advanceRequests(shard, requests, parts.clock().getNanos());
+          }
         });
   }
 
-  private Optional<String> findLeader(int shard) {
-    return Optional.ofNullable(locator.findLeader(shard));
+  private void advanceRequests(int shard, PendingRequests requests, long nowNanos) {
+    List<String> reachableNames = parts.locator().listReachableReplicas(shard);
+    var routes =
+        new PendingRequests.Routes(
+            parts.locator().findLeader(shard),
+            reachableNames,
+            reachableNames.stream()
+                .filter(name -> parts.slowReplicas().containsReplica(shard, name))
+                .toList());
+    for (RoutedRequest<?> request : requests.listDueRequests(routes, nowNanos)) {
+      request.advance(routes.leaderName(), nowNanos);
+    }
   }
 }

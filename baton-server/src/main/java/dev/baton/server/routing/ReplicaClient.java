@@ -1,8 +1,13 @@
 package dev.baton.server.routing;
 
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static dev.baton.transport.PeerMessages.parseMessage;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.admission.AdmissionController;
+import dev.baton.core.admission.WorkClass;
+import dev.baton.core.port.MonotonicClock;
+import dev.baton.core.query.QueryPlanner;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ForwardedCommand;
@@ -13,14 +18,24 @@ import dev.baton.transport.Lane;
 import dev.baton.transport.PeerTransport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Delivers one attempt to the replica on a given server, and serves other servers' attempts. */
 final class ReplicaClient {
   private final String localNodeName;
   private final ShardRouter localShards;
   private final PeerTransport transport;
+  private final AdmissionController admission;
+  private final MonotonicClock clock;
 
-  ReplicaClient(String localNodeName, ShardRouter localShards, PeerTransport transport) {
+  ReplicaClient(
+      String localNodeName,
+      ShardRouter localShards,
+      PeerTransport transport,
+      AdmissionController admission,
+      MonotonicClock clock) {
+    this.admission = admission;
+    this.clock = clock;
     this.localNodeName = localNodeName;
     this.localShards = localShards;
     this.transport = transport;
@@ -41,9 +56,9 @@ final class ReplicaClient {
   }
 
   CompletableFuture<QueryResult> sendQuery(
-      String nodeName, int shard, Query query, Duration timeout) {
+      String nodeName, int shard, Query query, BooleanSupplier isAbandoned, Duration timeout) {
     if (nodeName.equals(localNodeName)) {
-      return submitLocalQuery(shard, query);
+      return submitLocalQuery(shard, query, isAbandoned);
     }
     ByteString request =
         ForwardedQuery.newBuilder().setShard(shard).setQuery(query).build().toByteString();
@@ -60,7 +75,15 @@ final class ReplicaClient {
 
   private CompletableFuture<ByteString> handleQuery(ByteString payload) {
     ForwardedQuery request = parseMessage(ForwardedQuery.parser(), payload);
-    return submitLocalQuery(request.getShard(), request.getQuery())
+    String refusal =
+        WorkClass.classifyQuery(request.getQuery()) == WorkClass.READ
+            ? admission.findForwardedReadRefusal()
+            : null;
+    if (refusal != null) {
+      return CompletableFuture.completedFuture(
+          QueryPlanner.buildFailure(RESULT_CODE_OVERLOADED, refusal).toByteString());
+    }
+    return submitLocalQuery(request.getShard(), request.getQuery(), () -> false)
         .thenApply(QueryResult::toByteString);
   }
 
@@ -70,9 +93,15 @@ final class ReplicaClient {
     return result;
   }
 
-  private CompletableFuture<QueryResult> submitLocalQuery(int shard, Query query) {
+  private CompletableFuture<QueryResult> submitLocalQuery(
+      int shard, Query query, BooleanSupplier isAbandoned) {
+    long deadlineNanos = clock.getNanos() + RoutedQuery.MAX_START_DELAY.toNanos();
     var result = new CompletableFuture<QueryResult>();
-    localShards.submitQuery(shard, query, result::complete);
+    localShards.submitQuery(
+        shard,
+        query,
+        () -> isAbandoned.getAsBoolean() || clock.getNanos() - deadlineNanos > 0,
+        result::complete);
     return result;
   }
 }

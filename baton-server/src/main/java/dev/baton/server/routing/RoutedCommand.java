@@ -15,13 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows a shard's leader. Repeating an attempt is safe, because all have one request ID. */
 final class RoutedCommand extends RoutedRequest<CommandResult> {
-  private final ReplicaClient client;
   private final Command command;
 
-  RoutedCommand(
-      int shard, Command command, ShardLocator locator, ReplicaClient client, long nowNanos) {
-    super(shard, locator, nowNanos);
-    this.client = client;
+  RoutedCommand(int shard, Command command, RouterParts parts, PendingRequests queue) {
+    super(shard, parts, queue);
     this.command =
         command.getRequestId() != 0
             ? command
@@ -36,7 +33,7 @@ final class RoutedCommand extends RoutedRequest<CommandResult> {
 
   @Override
   CompletableFuture<CommandResult> sendAttempt(String nodeName) {
-    return client.sendCommand(nodeName, shard, command, QUORUM_TIMEOUT);
+    return parts.client().sendCommand(nodeName, shard, command, QUORUM_TIMEOUT);
   }
 
   /** OVERLOADED tells the client that nothing was saved. */
@@ -46,7 +43,7 @@ final class RoutedCommand extends RoutedRequest<CommandResult> {
   }
 
   @Override
-  Duration getTimeout(@Nullable String leaderName) {
+  Duration getTimeout(@Nullable String leaderName, boolean hasUnansweredAttempt) {
     return QUORUM_TIMEOUT;
   }
 

@@ -2,6 +2,7 @@ package dev.baton.server.routing;
 
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 
+import dev.baton.core.admission.WorkClass;
 import dev.baton.core.query.QueryPlanner;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,17 +19,20 @@ import org.jspecify.annotations.Nullable;
  * has just caught up may still lack the history of a finished task. Slow replicas come last.
  */
 final class RoutedQuery extends RoutedRequest<QueryResult> {
+  /** A read that has not begun by then is dropped, because its client has tried another server. */
+  static final Duration MAX_START_DELAY = Duration.ofMillis(2_500);
+
   private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(600).toNanos();
 
   /** A further attempt goes only to the leader, which may have changed. */
   private static final int MAX_UNANSWERED_ATTEMPT_COUNT = 2;
 
-  /** Applies while the shard has a leader: a large history can take seconds to read and send. */
+  /** Applies to an attempt that has begun: a large page can take seconds to read and send. */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
-  private final ReplicaClient client;
   private final SlowReplicas slowReplicas;
   private final Query query;
+  private final BooleanSupplier isAbandoned;
 
   /** Since the last time that every replica had been tried. */
   private final List<String> triedNodeNames = new ArrayList<>(1);
@@ -39,13 +44,12 @@ final class RoutedQuery extends RoutedRequest<QueryResult> {
   RoutedQuery(
       int shard,
       Query query,
-      ShardLocator locator,
-      ReplicaClient client,
-      SlowReplicas slowReplicas,
-      long nowNanos) {
-    super(shard, locator, nowNanos);
-    this.client = client;
-    this.slowReplicas = slowReplicas;
+      BooleanSupplier isAbandoned,
+      RouterParts parts,
+      PendingRequests queue) {
+    super(shard, parts, queue);
+    this.isAbandoned = isAbandoned;
+    this.slowReplicas = parts.slowReplicas();
     this.query = query;
   }
 
@@ -57,7 +61,7 @@ final class RoutedQuery extends RoutedRequest<QueryResult> {
     }
     List<String> candidateNames =
         unansweredNodeNames.size() < MAX_UNANSWERED_ATTEMPT_COUNT
-            ? new ArrayList<>(locator.listReachableReplicas(shard))
+            ? new ArrayList<>(parts.locator().listReachableReplicas(shard))
             : new ArrayList<>();
     if (leaderName != null && candidateNames.indexOf(leaderName) != 0) {
       candidateNames.remove(leaderName);
@@ -85,10 +89,19 @@ final class RoutedQuery extends RoutedRequest<QueryResult> {
     }
     String nodeName = triedNodeNames.getLast();
     boolean isDeposed = isLastAttemptAtLeader && leaderName != null && !leaderName.equals(nodeName);
-    return unansweredNodeNames.contains(nodeName)
-        && nowNanos - lastAttemptNanos < HEDGE_DELAY_NANOS
-        && !isDeposed
-        && !slowReplicas.containsReplica(shard, nodeName);
+    if (!unansweredNodeNames.contains(nodeName) || isDeposed) {
+      return false;
+    }
+    // Under overload every read is late, and hedges would double them.
+    return parts.admission().getAllowance().isAboveTarget(WorkClass.READ)
+        || (nowNanos - lastAttemptNanos < HEDGE_DELAY_NANOS
+            && !slowReplicas.containsReplica(shard, nodeName));
+  }
+
+  @Override
+  long getHedgeDelayNanos(long nowNanos) {
+    long remainingNanos = lastAttemptNanos + HEDGE_DELAY_NANOS - nowNanos;
+    return remainingNanos > 0 ? remainingNanos : HEDGE_DELAY_NANOS;
   }
 
   private String selectFastCandidate(List<String> candidateNames, long nowNanos) {
@@ -108,7 +121,10 @@ final class RoutedQuery extends RoutedRequest<QueryResult> {
 
   @Override
   CompletableFuture<QueryResult> sendAttempt(String nodeName) {
-    return client.sendQuery(nodeName, shard, query, READ_TIMEOUT);
+    return parts
+        .client()
+        .sendQuery(
+            nodeName, shard, query, () -> isDone() || isAbandoned.getAsBoolean(), READ_TIMEOUT);
   }
 
   /** One replica's refusal means that it is slow, and a second that the cluster is overloaded. */
@@ -119,8 +135,14 @@ final class RoutedQuery extends RoutedRequest<QueryResult> {
   }
 
   @Override
-  Duration getTimeout(@Nullable String leaderName) {
-    return leaderName == null ? QUORUM_TIMEOUT : READ_TIMEOUT;
+  Duration getTimeout(@Nullable String leaderName, boolean hasUnansweredAttempt) {
+    if (isAbandoned.getAsBoolean()) {
+      return Duration.ZERO;
+    }
+    if (leaderName == null) {
+      return QUORUM_TIMEOUT;
+    }
+    return hasUnansweredAttempt ? READ_TIMEOUT : MAX_START_DELAY;
   }
 
   @Override

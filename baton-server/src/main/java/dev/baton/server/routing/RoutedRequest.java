@@ -28,19 +28,29 @@ abstract class RoutedRequest<R> {
   /** After a pause of this process its peers appear silent until their keepalives are read. */
   private static final Duration MINORITY_TIMEOUT = Duration.ofMillis(100);
 
+  /** The delay of a retry doubles after these, so that a lasting failure multiplies no load. */
+  private static final int IMMEDIATE_RETRY_COUNT = 3;
+
+  private static final int MAX_RETRY_DOUBLING_COUNT = 3;
+
   final int shard;
-  final ShardLocator locator;
+  final RouterParts parts;
+  private final PendingRequests queue;
   private final long submittedAtNanos;
   private final List<String> unansweredNodeNames = new ArrayList<>(1);
   private boolean hasUnknownAttempt;
+  private int retryCount;
+  private @Nullable String lastLeaderName;
+  private PendingRequests.@Nullable Entry queueEntry;
 
   /** Null once completed: an unanswered attempt retains this request, outside any memory budget. */
   private volatile @Nullable CompletableFuture<R> pendingResult = new CompletableFuture<>();
 
-  RoutedRequest(int shard, ShardLocator locator, long submittedAtNanos) {
+  RoutedRequest(int shard, RouterParts parts, PendingRequests queue) {
     this.shard = shard;
-    this.locator = locator;
-    this.submittedAtNanos = submittedAtNanos;
+    this.parts = parts;
+    this.queue = queue;
+    submittedAtNanos = parts.clock().getNanos();
   }
 
   /** Returns the server for the next attempt, which is sent unless one is unanswered there. */
@@ -50,12 +60,17 @@ abstract class RoutedRequest<R> {
   /** Reports that {@code nodeName} has answered before the servers of these earlier attempts. */
   void recordAnswer(String nodeName, List<String> slowerNodeNames) {}
 
+  /** Returns after how long {@link #selectTarget} may add an attempt to an unanswered one. */
+  long getHedgeDelayNanos(long nowNanos) {
+    return Long.MAX_VALUE;
+  }
+
   abstract CompletableFuture<R> sendAttempt(String nodeName);
 
   /** Returns whether an OVERLOADED reply of {@code nodeName} is the result. */
   abstract boolean acceptOverloadRefusal(String nodeName, boolean mayHaveApplied);
 
-  abstract Duration getTimeout(@Nullable String leaderName);
+  abstract Duration getTimeout(@Nullable String leaderName, boolean hasUnansweredAttempt);
 
   abstract ResultCode getCode(R attemptResult);
 
@@ -80,19 +95,42 @@ abstract class RoutedRequest<R> {
       completeRequest(buildTimeoutResult(mayHaveApplied()));
       return;
     }
+    lastLeaderName = leaderName;
     String nodeName = selectTarget(leaderName, unansweredNodeNames, nowNanos);
-    if (nodeName != null && !unansweredNodeNames.contains(nodeName)) {
+    boolean isAttemptDue = nodeName != null && !unansweredNodeNames.contains(nodeName);
+    if (isAttemptDue) {
       unansweredNodeNames.add(nodeName);
+    }
+    scheduleAdvance(
+        unansweredNodeNames.isEmpty() ? takeRetryDelayNanos() : getHedgeDelayNanos(nowNanos),
+        nowNanos);
+    if (nodeName != null && isAttemptDue) {
       var _ =
           sendAttempt(nodeName)
               .whenComplete((reply, error) -> completeAttempt(nodeName, reply, error));
     }
   }
 
+  private void scheduleAdvance(long delayNanos, long nowNanos) {
+    long remainingNanos =
+        submittedAtNanos
+            + getTimeout(lastLeaderName, !unansweredNodeNames.isEmpty()).toNanos()
+            - nowNanos;
+    queueEntry =
+        queue.scheduleRequest(
+            this, queueEntry, nowNanos + Math.min(delayNanos, remainingNanos), lastLeaderName);
+  }
+
+  /** A delay of 0 ends at the next tick. */
+  private long takeRetryDelayNanos() {
+    int doublingCount = Math.min(++retryCount - IMMEDIATE_RETRY_COUNT, MAX_RETRY_DOUBLING_COUNT);
+    return doublingCount <= 0 ? 0 : ClusterRouter.TICK_INTERVAL.toNanos() << doublingCount;
+  }
+
   private boolean hasTimedOut(@Nullable String leaderName, Duration elapsed) {
     return elapsed.compareTo(MINORITY_TIMEOUT) >= 0
-        && (elapsed.compareTo(getTimeout(leaderName)) >= 0
-            || (unansweredNodeNames.isEmpty() && !locator.isMajorityReachable(shard)));
+        && (elapsed.compareTo(getTimeout(leaderName, !unansweredNodeNames.isEmpty())) >= 0
+            || (unansweredNodeNames.isEmpty() && !parts.locator().isMajorityReachable(shard)));
   }
 
   private synchronized void completeAttempt(String nodeName, R reply, @Nullable Throwable error) {
@@ -106,7 +144,12 @@ abstract class RoutedRequest<R> {
           case RESULT_CODE_OVERLOADED -> acceptOverloadRefusal(nodeName, mayHaveApplied());
           default -> true;
         };
-    if (isFinal && !isDone()) {
+    if (isDone()) {
+      return;
+    }
+    if (!isFinal) {
+      scheduleAdvance(takeRetryDelayNanos(), parts.clock().getNanos());
+    } else {
       if (code != RESULT_CODE_OVERLOADED) {
         recordAnswer(nodeName, unansweredNodeNames.subList(0, attemptIndex));
       }
@@ -117,6 +160,7 @@ abstract class RoutedRequest<R> {
   private void completeRequest(R result) {
     CompletableFuture<R> future = pendingResult;
     pendingResult = null;
+    queue.removeEntry(queueEntry);
     if (future != null) {
       future.complete(result);
     }

@@ -9,6 +9,7 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.server.routing.ShardRouter;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -48,8 +49,14 @@ public record RedactingRouter(ShardRouter delegate) implements ShardRouter {
 
   @Override
   public void submitQuery(int shard, Query query, Consumer<QueryResult> callback) {
+    submitQuery(shard, query, () -> false, callback);
+  }
+
+  @Override
+  public void submitQuery(
+      int shard, Query query, BooleanSupplier isAbandoned, Consumer<QueryResult> callback) {
     delegate.submitQuery(
-        shard, query, result -> callback.accept((QueryResult) redactMessage(result)));
+        shard, query, isAbandoned, result -> callback.accept((QueryResult) redactMessage(result)));
   }
 
   @Override

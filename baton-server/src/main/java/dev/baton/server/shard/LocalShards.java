@@ -1,12 +1,10 @@
 package dev.baton.server.shard;
 
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
-import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.baton.core.Shard;
-import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.ShardLeader;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
@@ -26,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -53,14 +52,12 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   private static final long HEAP_BYTES_PER_READ_THREAD = 512 << 20;
 
   private final Map<Integer, ShardHost> hosts = new ConcurrentHashMap<>();
-  private final OverloadDetector overloadDetector;
   private final List<ShardThread> threads;
   private final ThreadAssigner threadAssigner;
   private final ReadExecutor readExecutor;
   private volatile List<? extends WorkerSession> workerSessions = List.of();
 
-  public LocalShards(OverloadDetector overloadDetector) {
-    this.overloadDetector = overloadDetector;
+  public LocalShards() {
     int threadCount =
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
     var threadFactory = new DefaultThreadFactory("shard", true);
@@ -142,10 +139,6 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
     return hosts.values().stream().anyMatch(ShardHost::isWarmingUpWorkers);
   }
 
-  public boolean isOverloaded() {
-    return overloadDetector.findOverloadCause(getMaxThreadLag()) != null;
-  }
-
   public synchronized void setWorkers(List<? extends WorkerSession> sessions) {
     workerSessions = sessions;
     hosts.values().forEach(host -> host.setWorkers(sessions));
@@ -164,31 +157,26 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
     ShardHost host = hosts.get(shard);
     if (host == null || !host.isActiveLeader()) {
       callback.accept(ShardLeader.NOT_LEADER);
-      return;
-    }
-    String overloadCause =
-        command.hasStartTask() ? overloadDetector.findOverloadCause(host.getThreadLag()) : null;
-    if (overloadCause == null) {
-      host.submitCommand(command, callback);
     } else {
-      callback.accept(
-          CommandResults.buildRejection(
-              RESULT_CODE_OVERLOADED,
-              "The leader of shard=%d accepts no new task: %s.",
-              shard,
-              overloadCause));
+      host.submitCommand(command, callback);
     }
   }
 
   @Override
   public void submitQuery(int shard, Query query, Consumer<QueryResult> callback) {
+    submitQuery(shard, query, () -> false, callback);
+  }
+
+  @Override
+  public void submitQuery(
+      int shard, Query query, BooleanSupplier isAbandoned, Consumer<QueryResult> callback) {
     ShardHost host = hosts.get(shard);
     if (host == null) {
       callback.accept(
           QueryPlanner.buildFailure(
               RESULT_CODE_NO_QUORUM, "This server has no replica of shard=" + shard + "."));
     } else {
-      host.submitQuery(query, callback);
+      host.submitQuery(query, isAbandoned, callback);
     }
   }
 

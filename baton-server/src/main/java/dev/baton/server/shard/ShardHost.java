@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -203,11 +204,11 @@ public final class ShardHost {
     return builder.build();
   }
 
-  void submitQuery(Query query, Consumer<QueryResult> callback) {
+  void submitQuery(Query query, BooleanSupplier isAbandoned, Consumer<QueryResult> callback) {
     if (!replica.hasState()) {
       callback.accept(buildUnavailableResult("has not caught up"));
     } else if (query.getAllowStale()) {
-      thread.execute(() -> runQuery(query, callback));
+      thread.execute(() -> runQuery(query, isAbandoned, callback));
     } else if (replica.hasBacklog()) {
       callback.accept(buildUnavailableResult("is far behind its leader"));
     } else {
@@ -215,7 +216,7 @@ public final class ShardHost {
       var _ =
           replica
               .awaitReadIndex()
-              .thenRunAsync(() -> runQuery(query, callback), thread)
+              .thenRunAsync(() -> runQuery(query, isAbandoned, callback), thread)
               .exceptionally(
                   _ -> {
                     callback.accept(buildUnavailableResult("cannot confirm that it is current"));
@@ -224,7 +225,11 @@ public final class ShardHost {
     }
   }
 
-  private void runQuery(Query query, Consumer<QueryResult> callback) {
+  private void runQuery(Query query, BooleanSupplier isAbandoned, Consumer<QueryResult> callback) {
+    if (isAbandoned.getAsBoolean()) {
+      callback.accept(buildUnavailableResult("did not begin the read in time"));
+      return;
+    }
     List<Lineage.Branch> branches = replica.getCommittedPosition().lineage().branches();
     long branchId = branches.isEmpty() ? 0 : branches.getLast().id();
     shard.submitQuery(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import dev.baton.core.admission.AdmissionController;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.server.BatchingTransport;
 import dev.baton.server.config.ClusterConfig;
@@ -34,6 +35,7 @@ import java.util.function.UnaryOperator;
 /** The HTTP API on an ephemeral port, in front of a {@link FakeCluster}. */
 final class ApiFixture implements AutoCloseable {
   final FakeCluster cluster = new FakeCluster();
+  final AdmissionController admission = new AdmissionController();
   final MeterRegistry meterRegistry = new SimpleMeterRegistry();
   final ClusterConfig config;
   private final ServerSecurity security;
@@ -61,6 +63,7 @@ final class ApiFixture implements AutoCloseable {
     var backend =
         new ApiBackend(
             wrapRouter.apply(cluster),
+            admission,
             cluster,
             change ->
                 CompletableFuture.completedFuture(

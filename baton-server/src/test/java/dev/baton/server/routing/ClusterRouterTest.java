@@ -12,12 +12,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.admission.AdmissionController;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.ServerLoad;
 import dev.baton.protocol.SignalTask;
+import dev.baton.protocol.StageDelay;
 import dev.baton.protocol.StartTask;
 import dev.baton.transport.Lane;
 import dev.baton.transport.PeerTransport;
@@ -28,6 +31,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,9 +53,11 @@ class ClusterRouterTest {
   private List<String> reachableReplicaNames = List.of("a1", "b1", "c1");
   private final List<Long> localRequestIds = new ArrayList<>();
   private long nowNanos;
+  private BooleanSupplier localAbandonmentCheck = () -> false;
   private final ScriptedCluster cluster = new ScriptedCluster();
+  private final AdmissionController admission = new AdmissionController();
   private final ClusterRouter router =
-      new ClusterRouter("a1", cluster, cluster, cluster, () -> nowNanos);
+      new ClusterRouter("a1", cluster, cluster, cluster, admission, () -> nowNanos);
 
   @Test
   void sendsOneAttemptWhileLeaderIsUnchanged() {
@@ -275,6 +283,68 @@ class ClusterRouterTest {
     assertThat(results).containsExactly(RESULT_CODE_NO_QUORUM);
   }
 
+  @Test
+  void hedgesNoQueryUnderOverload() {
+    admission.updateLoad(
+        ServerLoad.newBuilder()
+            .setShardThreads(StageDelay.newBuilder().setStandingMillis(100))
+            .build());
+    submitQuery();
+
+    runForMillis(2_000);
+
+    assertThat(attempts).map(Attempt::nodeName).containsExactly("a1");
+  }
+
+  @Test
+  void dropsQueryWhoseClientHasGone() {
+    var isAbandoned = new AtomicBoolean();
+    router.submitQuery(0, QUERY, isAbandoned::get, result -> results.add(result.getCode()));
+    assertThat(localAbandonmentCheck.getAsBoolean()).isFalse();
+
+    isAbandoned.set(true);
+    assertThat(localAbandonmentCheck.getAsBoolean()).isTrue();
+    runForMillis(600);
+
+    assertThat(attempts).map(Attempt::nodeName).containsExactly("a1");
+    assertThat(results).containsExactly(RESULT_CODE_NO_QUORUM);
+  }
+
+  @Test
+  void dropsLocalQueryThatHasNotBegunWhenItsClientFailsOver() {
+    submitQuery();
+
+    runForMillis(2_500);
+    assertThat(localAbandonmentCheck.getAsBoolean()).isFalse();
+    runForMillis(25);
+    assertThat(localAbandonmentCheck.getAsBoolean()).isTrue();
+  }
+
+  @Test
+  void backsOffAndEndsQueryThatEveryReplicaRefuses() {
+    submitQuery();
+    for (int answeredCount = 0; results.isEmpty(); runForMillis(25)) {
+      if (answeredCount < attempts.size()) {
+        attempts.get(answeredCount++).reply().accept(RESULT_CODE_NO_QUORUM);
+      }
+    }
+
+    assertThat(Duration.ofNanos(nowNanos)).isLessThan(Duration.ofMillis(2_600));
+    assertThat(attempts).hasSizeBetween(10, 20);
+  }
+
+  @Test
+  void visitsNoQueryThatOnlyWaits() {
+    var visitCount = new AtomicInteger();
+    router.submitQuery(0, QUERY, () -> visitCount.incrementAndGet() < 0, _ -> {});
+    runForMillis(25);
+    visitCount.set(0);
+
+    runForMillis(550);
+
+    assertThat(visitCount).hasValue(0);
+  }
+
   private void submitCommand(Command command) {
     router.submitCommand(0, command, result -> results.add(result.getCode()));
   }
@@ -303,6 +373,13 @@ class ClusterRouterTest {
     @Override
     public void submitQuery(int shard, Query query, Consumer<QueryResult> callback) {
       var _ = recordAttempt("a1").thenApply(ScriptedCluster::buildQueryResult).thenAccept(callback);
+    }
+
+    @Override
+    public void submitQuery(
+        int shard, Query query, BooleanSupplier isAbandoned, Consumer<QueryResult> callback) {
+      localAbandonmentCheck = isAbandoned;
+      submitQuery(shard, query, callback);
     }
 
     @Override

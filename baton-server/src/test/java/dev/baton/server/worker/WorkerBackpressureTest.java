@@ -17,7 +17,6 @@ import dev.baton.replica.JournalOptions;
 import dev.baton.replica.VoterAssignment;
 import dev.baton.server.BatchingTransport;
 import dev.baton.server.shard.LocalShards;
-import dev.baton.server.shard.OverloadDetector;
 import dev.baton.server.shard.TestShards;
 import dev.baton.transport.NettyPeerTransport;
 import dev.baton.transport.TransportConfig;
@@ -56,7 +55,7 @@ class WorkerBackpressureTest {
   private final Vertx workerVertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
   private final WebSocketClient client = workerVertx.createWebSocketClient();
   private final ScheduledExecutorService loadGenerator = Executors.newScheduledThreadPool(2);
-  private final LocalShards shards = new LocalShards(new OverloadDetector());
+  private final LocalShards shards = new LocalShards();
   private final NettyPeerTransport unconnectedTransport =
       new NettyPeerTransport(
           new TransportConfig(

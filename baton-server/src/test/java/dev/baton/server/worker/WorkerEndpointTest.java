@@ -15,7 +15,6 @@ import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.server.BatchingTransport;
 import dev.baton.server.shard.LocalShards;
-import dev.baton.server.shard.OverloadDetector;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
@@ -53,7 +52,7 @@ class WorkerEndpointTest {
           .with(new VertxOptions().setEventLoopPoolSize(1))
           .withTransport(new BatchingTransport(_ -> {}))
           .build();
-  private final LocalShards shards = new LocalShards(new OverloadDetector());
+  private final LocalShards shards = new LocalShards();
   private final WorkerEndpoint endpoint = new WorkerEndpoint("a1", shards);
   private final HttpServer server = startServer();
   private final WebSocketClient client = vertx.createWebSocketClient();

@@ -102,17 +102,17 @@ final class HistoryPager {
 
   private Future<TaskSnapshot> readPage(IntConsumer admitPage) {
     if (head == null) {
-      return shards.readPage(nextRead, allowStale, admitPage);
+      return shards.readPage(nextRead, allowStale, memory::isAbandoned, admitPage);
     }
     return shards
-        .readPage(nextRead, /* allowStale= */ true, admitPage)
+        .readPage(nextRead, /* allowStale= */ true, memory::isAbandoned, admitPage)
         .map(this::checkPage)
         .recover(
             failure ->
                 failure instanceof ApiException refusal
                         && refusal.getCode() == ErrorCode.TASK_NOT_FOUND
                     ? shards
-                        .readPage(nextRead, /* allowStale= */ false, admitPage)
+                        .readPage(nextRead, /* allowStale= */ false, memory::isAbandoned, admitPage)
                         .map(this::checkPage)
                     : Future.failedFuture(failure));
   }

@@ -32,6 +32,7 @@ import dev.baton.server.routing.ShardRouter;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -79,6 +80,7 @@ public final class ShardClient {
     return submitQuery(
             shard,
             query,
+            () -> false,
             result -> {
               if (!reservation.tryResize(result.getSerializedSize())) {
                 throw new ApiException(
@@ -94,21 +96,27 @@ public final class ShardClient {
    * Passes the page's size to {@code admitPage} on the thread that delivers it. If that throws, the
    * page is dropped, so only admitted pages wait for an event loop.
    */
-  Future<TaskSnapshot> readPage(GetTask read, boolean allowStale, IntConsumer admitPage) {
+  Future<TaskSnapshot> readPage(
+      GetTask read, boolean allowStale, BooleanSupplier isAbandoned, IntConsumer admitPage) {
     var query = Query.newBuilder().setAllowStale(allowStale).setGetTask(read);
     return submitQuery(
             getShard(read.getTaskId()),
             query,
+            isAbandoned,
             result -> admitPage.accept(result.getTask().getSerializedSize()))
         .map(QueryResult::getTask);
   }
 
   private Future<QueryResult> submitQuery(
-      int shard, Query.Builder query, Consumer<QueryResult> admitResult) {
+      int shard,
+      Query.Builder query,
+      BooleanSupplier isAbandoned,
+      Consumer<QueryResult> admitResult) {
     var reply = new CompletableFuture<QueryResult>();
     router.submitQuery(
         shard,
         query.build(),
+        isAbandoned,
         result -> {
           try {
             if (result.getCode() != RESULT_CODE_OK) {

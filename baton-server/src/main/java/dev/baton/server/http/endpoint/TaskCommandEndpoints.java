@@ -39,7 +39,6 @@ public final class TaskCommandEndpoints {
 
   private final ShardClient shards;
   private final StartRequestParser startParser;
-  private final StartThrottle startThrottle = new StartThrottle(System::nanoTime);
 
   public TaskCommandEndpoints(ShardClient shards, EffectGateway gateway) {
     this.shards = shards;
@@ -48,7 +47,6 @@ public final class TaskCommandEndpoints {
 
   public Future<ApiResponse> startTask(ApiRequest request) {
     String taskId = request.getPathParameter("id");
-    startThrottle.checkAdmission();
     StartRequestParser.ParsedStart start = startParser.parseRequest(taskId, request);
     Map<String, String> labels = start.command().getSpecification().getLabelsMap();
     return saveStart(start)
@@ -75,10 +73,8 @@ public final class TaskCommandEndpoints {
                           ? refusal
                           : failure));
     }
-    return shards
-        .submitCommand(
-            start.command().getTaskId(), Command.newBuilder().setStartTask(start.command()))
-        .andThen(result -> startThrottle.recordResult(result.cause()));
+    return shards.submitCommand(
+        start.command().getTaskId(), Command.newBuilder().setStartTask(start.command()));
   }
 
   /** The start is saved, so a failed read of the task's labels only makes labels_saved null. */
@@ -89,7 +85,7 @@ public final class TaskCommandEndpoints {
             .setFirstSequence(Integer.MAX_VALUE)
             .setOmitUnresolvedEffects(true);
     return shards
-        .readPage(summaryRead.build(), /* allowStale= */ false, _ -> {})
+        .readPage(summaryRead.build(), /* allowStale= */ false, () -> false, _ -> {})
         .map(task -> task.getSummary().getLabelsMap().entrySet().containsAll(labels.entrySet()))
         .otherwiseEmpty()
         .map(

@@ -31,7 +31,8 @@ public final class ConnectionGuard {
 
   private static final class ConnectionState {
     final Channel channel;
-    final BodyBacklogDetector backlogDetector = new BodyBacklogDetector();
+    final BodyBacklogMeter bodyBacklog = new BodyBacklogMeter();
+    final StreamLimiter streamLimiter = new StreamLimiter();
     volatile long lastProgressNanos = System.nanoTime();
     volatile @Nullable BooleanSupplier sessionCondition;
     int unwrittenReplyCount;
@@ -75,7 +76,13 @@ public final class ConnectionGuard {
             .channel
             .eventLoop()
             .scheduleWithFixedDelay(
-                () -> closeIfExpired(state), periodNanos, periodNanos, NANOSECONDS);
+                () -> {
+                  closeIfExpired(state);
+                  state.streamLimiter.endPeriod(connection);
+                },
+                periodNanos,
+                periodNanos,
+                NANOSECONDS);
     state.channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 
@@ -101,16 +108,24 @@ public final class ConnectionGuard {
     }
   }
 
-  void trackBody(HttpConnection connection, Future<?> body) {
+  /** Records that a request was refused while the event loops were congested. */
+  void recordCongestion(HttpConnection connection) {
     ConnectionState state = findState(connection);
     if (state != null) {
-      state.backlogDetector.trackBody(body);
+      state.streamLimiter.recordRefusal(connection);
     }
   }
 
-  boolean hasBodyBacklog(HttpConnection connection) {
+  void trackBody(HttpConnection connection, Future<?> body) {
     ConnectionState state = findState(connection);
-    return state != null && state.backlogDetector.hasBacklog();
+    if (state != null) {
+      state.bodyBacklog.trackBody(body);
+    }
+  }
+
+  long getBodyBacklogMillis(HttpConnection connection) {
+    ConnectionState state = findState(connection);
+    return state == null ? 0 : state.bodyBacklog.getDurationMillis();
   }
 
   void recordWriteStarted(HttpConnection connection) {

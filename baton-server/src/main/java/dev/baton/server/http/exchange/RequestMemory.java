@@ -21,11 +21,21 @@ public final class RequestMemory {
   private final MemoryBudget.Reservation reservation;
   private final Duration waitTimeout;
   private volatile long refusedBytes;
+  private volatile boolean isAbandoned;
 
   RequestMemory(MemoryBudget budget, Duration waitTimeout) {
     this.budget = budget;
     this.waitTimeout = waitTimeout;
     reservation = budget.createReservation();
+  }
+
+  /** Returns whether the client has gone, so that nothing need be read for it. Thread-safe. */
+  public boolean isAbandoned() {
+    return isAbandoned;
+  }
+
+  void markAbandoned() {
+    isAbandoned = true;
   }
 
   /** Reserves at least {@code totalBytes} until the next write ends. Any thread may call it. */

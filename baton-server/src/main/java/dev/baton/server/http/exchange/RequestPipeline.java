@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import dev.baton.core.admission.WorkClass;
 import dev.baton.server.config.Role;
 import dev.baton.server.memory.MemoryBudget;
 import dev.baton.server.security.Principal;
@@ -22,7 +23,9 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Turns endpoints into route handlers that authorize a request before they read its body. */
+/**
+ * Turns endpoints into route handlers that authorize and admit a request before they read its body.
+ */
 public final class RequestPipeline {
   private static final Logger logger = LoggerFactory.getLogger(RequestPipeline.class);
   private static final long PUBLIC_BUDGET_BYTES = 16 << 20;
@@ -30,6 +33,7 @@ public final class RequestPipeline {
 
   private final AccessControl access;
   private final ConnectionGuard connections;
+  private final RequestAdmission admission;
   private final HttpLimits limits;
   private final Semaphore streamPermits;
   private final ResponseWriter writer;
@@ -46,10 +50,12 @@ public final class RequestPipeline {
   public RequestPipeline(
       AccessControl access,
       ConnectionGuard connections,
+      RequestAdmission admission,
       HttpLimits limits,
       ErrorCounters errorCounters) {
     this.access = access;
     this.connections = connections;
+    this.admission = admission;
     this.limits = limits;
     this.streamPermits = new Semaphore(limits.maxEventStreamCount());
     this.writer =
@@ -84,36 +90,37 @@ public final class RequestPipeline {
     }
   }
 
-  public Handler<RoutingContext> createHandler(Set<Role> roles, Endpoint endpoint) {
+  public Handler<RoutingContext> createHandler(
+      Set<Role> roles, WorkClass workClass, Endpoint endpoint) {
     return context -> {
-      Principal principal = access.authorizeRequest(context.request(), roles);
-      RequestMemory memory = writer.createMemory();
-      callEndpoint(context, principal, memory, endpoint)
-          .compose(response -> sendResponse(context.request(), principal, memory, response))
-          .andThen(_ -> memory.release())
-          .onFailure(failure -> sendFailure(context.request(), failure));
-    };
-  }
-
-  /**
-   * Refuses a request by its head while its connection has a backlog. HTTP/2 clients interleave
-   * their bodies, so with ever more open requests, none would be complete before its client's
-   * timeout.
-   */
-  public Handler<RoutingContext> refuseDuringBacklog(Handler<RoutingContext> handler) {
-    return context -> {
-      if (connections.hasBodyBacklog(context.request().connection())) {
-        // A reset without an error code stops the upload, and must follow the whole reply.
-        writer
-            .sendProblem(
-                context.request(),
-                new ApiException(
-                    ErrorCode.OVERLOADED,
-                    "Requests arrive on this connection faster than their bodies are read"))
-            .onSuccess(_ -> context.response().reset());
-      } else {
-        handler.handle(context);
+      HttpServerRequest request = context.request();
+      Principal principal = access.authorizeRequest(request, roles);
+      int shard = admission.findShard(workClass, context);
+      long bodyBacklogMillis = connections.getBodyBacklogMillis(request.connection());
+      ApiException refusal = admission.findRefusal(workClass, shard, bodyBacklogMillis);
+      if (refusal != null) {
+        if (admission.controller().isHttpCongested()) {
+          connections.recordCongestion(request.connection());
+        }
+        Future<Void> written = writer.sendProblem(request, refusal);
+        if (bodyBacklogMillis > 0) {
+          // A reset without an error code stops the upload, and must follow the whole reply.
+          written.onSuccess(_ -> request.response().reset());
+        }
+        return;
       }
+      RequestMemory memory = writer.createMemory();
+      request.response().closeHandler(_ -> memory.markAbandoned());
+      callEndpoint(context, principal, memory, endpoint)
+          .compose(response -> sendResponse(request, principal, memory, response))
+          .onComplete(
+              result -> {
+                memory.release();
+                admission.recordResult(workClass, shard, result.cause());
+                if (result.failed()) {
+                  sendFailure(request, result.cause());
+                }
+              });
     };
   }
 

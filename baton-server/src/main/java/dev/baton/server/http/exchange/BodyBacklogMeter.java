@@ -1,16 +1,15 @@
 package dev.baton.server.http.exchange;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.vertx.core.Future;
 
 /**
- * Detects that one connection's client opens requests faster than their bodies are read. Confined
- * to the connection's event loop.
+ * Measures for how long one connection's client has opened requests faster than their bodies are
+ * read. Confined to the connection's event loop.
  */
-final class BodyBacklogDetector {
+final class BodyBacklogMeter {
   private static final int MIN_BACKLOG_BODY_COUNT = 64;
-  private static final long MAX_BACKLOG_NANOS = MILLISECONDS.toNanos(500);
 
   private int incompleteBodyCount;
   private long backlogStartNanos;
@@ -23,8 +22,9 @@ final class BodyBacklogDetector {
     body.onComplete(_ -> incompleteBodyCount--);
   }
 
-  boolean hasBacklog() {
-    return incompleteBodyCount >= MIN_BACKLOG_BODY_COUNT
-        && System.nanoTime() - backlogStartNanos > MAX_BACKLOG_NANOS;
+  long getDurationMillis() {
+    return incompleteBodyCount < MIN_BACKLOG_BODY_COUNT
+        ? 0
+        : NANOSECONDS.toMillis(System.nanoTime() - backlogStartNanos);
   }
 }
