@@ -26,3 +26,12 @@ reads `x-roles` from `openapi.json`, and needs only the token's roles from the n
 A group's task count includes suspended tasks, and terminated ones with a listed effect. Those of a retired version would keep the warning up although no
 worker can help them. The summary counts the runnable tasks of groups without an owner instead, which costs one pass over the groups and no new state.
 A sleeping task is counted only once it wakes.
+
+## Actions and refreshes
+
+An action used to build its view again. That dropped the selection after a failed dialog, and returned a table to its first page. Keeping both in the URL, as the filters are, does not work for a selection of 30,000 keys.
+An action now only wakes the view's polls. The selection is cleared after a success, and otherwise loses just the effects that have left the list.
+
+The task list was read once and named its time, which nobody reads during an incident. It is now polled like every other view, from the first page up to the number of tasks that the user has loaded.
+
+A pending call has no `attempt_count`, because a first permit writes no event. So the console cannot tell an open call from one that waits, and its two texts about a pause and its warning before `succeeded` are worded to be true of both.

@@ -60,6 +60,17 @@ final class ConsoleSamples {
         createNode("a", 0, Map.of()), createNode("b", 0, Map.of()), createNode("c", 0, Map.of()));
   }
 
+  static ClusterStatus createStatusWithoutLeader() {
+    ClusterStatus base = createHealthyStatus();
+    return new ClusterStatus(
+        base.observerName(),
+        base.nodes(),
+        List.of(new ClusterStatus.ShardInfo(0, null, 2, List.of("a1", "b1", "c1"))),
+        base.workers(),
+        base.membership(),
+        base.load());
+  }
+
   static ClusterStatus createDegradedStatus() {
     return createStatus(
         createNode("a", 0, Map.of()),

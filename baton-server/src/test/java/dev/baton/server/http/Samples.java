@@ -91,6 +91,7 @@ final class Samples {
         .setEffectKey(EffectKeys.deriveKey("zimlo", step, 0, ""))
         .setReason("gateway_unreachable")
         .setListedAtMillis(3000)
+        .setAttemptCount(1)
         .build();
   }
 

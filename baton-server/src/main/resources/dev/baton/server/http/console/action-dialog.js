@@ -15,7 +15,7 @@ export function openActionDialog({ fields, ...options }) {
 }
 
 /**
- * Shows `fields`, and calls `submit(values, reportProgress)` on confirmation. The view is reloaded
+ * Shows `fields`, and calls `submit(values, reportProgress)` on confirmation. The view is refreshed
  * after any attempt. The dialog closes with its view, but never while the result of a submission
  * is open.
  */
@@ -25,6 +25,7 @@ export function openDialog({ title, description, fields, submit }) {
   const confirmButton = createElement("button", { className: "primary" }, "Confirm");
   const closeButton = createButton("Close", () => dialog.close());
   let wasSubmitted = false;
+  let hasSucceeded = false;
 
   const onsubmit = async (event) => {
     event.preventDefault();
@@ -32,6 +33,7 @@ export function openDialog({ title, description, fields, submit }) {
     confirmButton.disabled = closeButton.disabled = true;
     try {
       await submit(Object.fromEntries(new FormData(form)), (text) => showStatus("neutral", text));
+      hasSucceeded = true;
       dialog.close();
     } catch (error) {
       showStatus("failure", error.message);
@@ -61,7 +63,7 @@ export function openDialog({ title, description, fields, submit }) {
     removeEventListener("hashchange", closeDialog);
     dialog.remove();
     if (wasSubmitted) {
-      dispatchEvent(new Event("actioncompleted"));
+      dispatchEvent(new CustomEvent("actioncompleted", { detail: { hasSucceeded } }));
     }
   };
   document.body.append(dialog);

@@ -1,20 +1,37 @@
 // Everything on the overview that needs an operator.
 
-import { createLink, createNotice, formatCount } from "./dom.js";
+import { createBadge, createLink, createNotice, formatCount } from "./dom.js";
 
 /** The same as in the alert BatonCertificateExpiring. */
 const CERTIFICATE_WARNING_MILLIS = 30 * 24 * 60 * 60 * 1000;
 
+/** Says whether tasks run. `cluster` is the document of /v1/cluster. */
+export function renderProgressNotice({ shards, workers }) {
+  const leaderlessCount = shards.filter((shard) => !shard.leader).length;
+  if (workers.length === 0) {
+    return createNotice("failure", createBadge("stopped"), " No worker is connected, so no task runs.");
+  }
+  if (leaderlessCount > 0) {
+    return createNotice(
+      "failure",
+      createBadge(leaderlessCount === shards.length ? "stopped" : "degraded"),
+      ` ${leaderlessCount} of ${shards.length} shards have no leader, so their tasks do not run.`,
+    );
+  }
+  return createNotice(
+    "neutral",
+    createBadge("running"),
+    " Every shard has a leader and workers are connected, so tasks run, except those named below.",
+  );
+}
+
 /** `cluster` is the document of /v1/cluster. */
 export function renderClusterNotices(cluster) {
   const regions = [...Map.groupBy(cluster.nodes, (node) => node.region)];
-  const leaderlessCount = cluster.shards.filter((shard) => !shard.leader).length;
   const failures = [
     ...regions
       .filter(([, nodes]) => nodes.every((node) => !node.reachable))
       .map(([name]) => `Region ${name} is unreachable from server ${cluster.observer}.`),
-    leaderlessCount > 0 && `${leaderlessCount} of ${cluster.shards.length} shards have no leader.`,
-    cluster.workers.length === 0 && "No worker is connected, so no task can make progress.",
     ...cluster.nodes.flatMap(describeExpiringCertificates),
   ];
   const warnings = [
@@ -28,7 +45,7 @@ export function renderClusterNotices(cluster) {
     cluster.evacuated_region && `The leaders of region ${cluster.evacuated_region} are evacuated.`,
   ];
   return [
-    failures.filter(Boolean).map((text) => createNotice("failure", text)),
+    failures.map((text) => createNotice("failure", text)),
     warnings.filter(Boolean).map((text) => createNotice("warning", text)),
   ];
 }
@@ -56,6 +73,9 @@ export function renderTaskNotices(counts) {
     createCountNotice("Failed compensations", counts.compensation_failed_task_count, "tasks", {
       state: "compensation_failed",
     }),
+    counts.providers
+      .filter(({ state }) => state !== "active")
+      .map(({ name }) => createNotice("warning", `Provider ${name} is paused, so its calls wait.`)),
     counts.providers.map(({ name, conflicted_count }) =>
       createCountNotice(`Conflicted effects of ${name}`, conflicted_count, "conflicted", {
         provider: name,

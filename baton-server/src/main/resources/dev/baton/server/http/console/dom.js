@@ -18,7 +18,7 @@ const STATES_BY_TONE = {
     "paused",
     "partially_paused",
   ],
-  failure: ["failed", "compensation_failed", "conflicted", "unreachable"],
+  failure: ["failed", "compensation_failed", "conflicted", "unreachable", "stopped"],
 };
 
 /** Children may be nested arrays. False, null and undefined are skipped. */

@@ -59,6 +59,7 @@ export function showEffectList(page, state, parameters) {
     } while (isLoading && page.isOpen);
     isRefresh = true;
   };
+  page.addActionListener((hasSucceeded) => hasSucceeded && list.selectEffects([]));
   page.pollTask([list.element], loadEffects);
 }
 
@@ -112,11 +113,16 @@ class EffectList {
     }
   }
 
+  selectEffects(effects) {
+    this.#selectedKeys = new Set(effects.map((effect) => effect.effect_key));
+    this.#renderRows();
+  }
+
   #getFilter(name) {
     return this.#parameters[`${name}_contains`] ?? "";
   }
 
-  /** Filters are kept in the URL, so that they survive an action, a reload and Back. */
+  /** Filters are kept in the URL, so that they survive a reload and Back. */
   #setFilter(name, text) {
     this.#parameters[`${name}_contains`] = text.trim();
     history.replaceState(null, "", `#${this.#state}?${new URLSearchParams(this.#parameters)}`);
@@ -149,16 +155,12 @@ class EffectList {
     }
     // A query has no key, and cannot be resolved.
     const matches = this.#findMatches().filter((effect) => effect.effect_key);
-    const selectEffects = (effects) => {
-      this.#selectedKeys = new Set(effects.map((effect) => effect.effect_key));
-      this.#renderRows();
-    };
     const selected = this.#findSelected();
     const disabled = selected.length === 0;
     this.#actionArea.replaceChildren(
       createToolbar(
-        createButton(`Select all ${formatCount(matches.length)}`, () => selectEffects(matches)),
-        createButton("Select none", () => selectEffects([]), { disabled }),
+        createButton(`Select all ${formatCount(matches.length)}`, () => this.selectEffects(matches)),
+        createButton("Select none", () => this.selectEffects([]), { disabled }),
         createResolveButton(`Resolve ${formatCount(selected.length)} selected`, selected, {
           className: "primary",
           disabled,

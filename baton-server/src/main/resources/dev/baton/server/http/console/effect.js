@@ -16,6 +16,7 @@ import {
   createAcknowledgeButton,
   createResendButton,
   createResolveButton,
+  hasKnownAttempt,
 } from "./resolution.js";
 import { isPermitted } from "./session.js";
 import { Timeline, formatRequest, renderResult, renderStepState } from "./timeline.js";
@@ -31,21 +32,21 @@ export function showEffect(page, { key }) {
   page.append(createElement("h1", {}, `Effect ${key}`), summary, timeline.element);
   page.pollTask([summary, timeline.element], async () => {
     const effect = await getJson(encodePath`v1/effects/${key}`);
-    const notice = effect.step.state !== "completed" && (await loadPauseNotice(effect.step.provider));
+    const notice = effect.step.state !== "completed" && (await loadPauseNotice(effect.step));
     updateChildren(summary, notice, renderSummary(effect.task_id, effect.step, effect.conflict));
     timeline.setEvents(effect.events);
   });
 }
 
-async function loadPauseNotice(providerName) {
+async function loadPauseNotice(step) {
   const { providers } = await getJson("v1/providers");
+  const consequence = hasKnownAttempt(step)
+    ? "This call may have been sent already. Resuming repeats it only if the provider " +
+      "deduplicates it or is known not to have applied it."
+    : "Unless this call is open already, it is sent when the provider is resumed.";
   return (
-    providers.some(({ name, state }) => name === providerName && state === "paused") &&
-    createNotice(
-      "warning",
-      `Provider ${providerName} is paused. The next attempt of this call is unsent, and is sent ` +
-        "when the provider is resumed.",
-    )
+    providers.some(({ name, state }) => name === step.provider && state === "paused") &&
+    createNotice("warning", `Provider ${step.provider} is paused. ${consequence}`)
   );
 }
 

@@ -26,6 +26,7 @@ const signOutButton = document.querySelector("#sign-out");
 
 /** The document of /v1/token, or null until it is loaded for the current token. */
 let identity = null;
+let currentPage = null;
 
 function createEffectListView(state) {
   const show = (page, parameters) => showEffectList(page, state, parameters);
@@ -42,6 +43,7 @@ function setIdentity(newIdentity) {
 
 function showView() {
   const page = new Page(container);
+  currentPage = page;
   if (identity) {
     showPermittedView(page);
     return;
@@ -115,7 +117,7 @@ signOutButton.onclick = () => {
 
 if (JSON.rawJSON) {
   addEventListener("hashchange", showView);
-  addEventListener("actioncompleted", showView);
+  addEventListener("actioncompleted", (event) => currentPage.handleAction(event.detail.hasSucceeded));
   addEventListener("unauthenticated", showSignIn);
   showView();
 } else {

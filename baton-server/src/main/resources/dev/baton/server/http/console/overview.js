@@ -3,7 +3,7 @@
 import { openActionDialog } from "./action-dialog.js";
 import { encodePath, getJson, postJson } from "./api.js";
 import { Chart } from "./chart.js";
-import { renderClusterNotices, renderTaskNotices } from "./cluster-notices.js";
+import { renderClusterNotices, renderProgressNotice, renderTaskNotices } from "./cluster-notices.js";
 import {
   createBadge,
   createButton,
@@ -23,6 +23,8 @@ export function showOverview(page) {
   const [summary, taskNotices, regions, providers, members] = Array.from({ length: 5 }, () =>
     createElement("div"),
   );
+  // The links to the other servers' consoles are needed most when this server has failed.
+  members.className = "read-only";
   const charts = {
     calls: new Chart("Provider calls per second", "#3b74e6"),
     delay: new Chart("Mean call delay (ms)", "#8b5cd6"),
@@ -47,7 +49,7 @@ export function showOverview(page) {
       const cluster = await getCluster();
       nodes = cluster.nodes;
       const title = createElement("h1", {}, `Cluster ${cluster.cluster_name}`);
-      updateChildren(summary, title, renderClusterNotices(cluster));
+      updateChildren(summary, title, renderProgressNotice(cluster), renderClusterNotices(cluster));
       updateChildren(regions, renderRegions(cluster));
       updateChildren(members, renderWorkers(cluster), renderServers(cluster));
     } finally {

@@ -15,9 +15,25 @@ export class Page {
   /** The time of the last success of each polled task whose elements are stale. */
   #staleTimesByTask = new Map();
   #root = createElement("div", {}, this.#noticeArea);
+  #actionListeners = [];
+
+  /** Resolved and replaced by each action, so that every poll repeats at once. */
+  #nextAction = Promise.withResolvers();
 
   constructor(container) {
     container.replaceChildren(this.#root);
+  }
+
+  /** `listener(hasSucceeded)` is called after each action that the user has submitted. */
+  addActionListener(listener) {
+    this.#actionListeners.push(listener);
+  }
+
+  /** Refreshes the values, and keeps the filters and the page of each table. */
+  handleAction(hasSucceeded) {
+    this.#actionListeners.forEach((listener) => listener(hasSucceeded));
+    this.#nextAction.resolve();
+    this.#nextAction = Promise.withResolvers();
   }
 
   get isOpen() {
@@ -42,7 +58,8 @@ export class Page {
 
   /**
    * Repeats `task`, which updates `elements`. They are marked as stale while it fails or is late,
-   * and accept no input while it fails. A slow task, such as loading a backlog, runs less often.
+   * and accept no input while it fails, unless they have the class `read-only`. A slow task, such as
+   * loading a backlog, runs less often.
    */
   async pollTask(elements, task) {
     let updatedAtMillis;
@@ -50,7 +67,7 @@ export class Page {
     const setStale = (isStale) => {
       for (const element of elements) {
         element.classList.toggle("stale", isStale);
-        element.inert = this.#errorsByTask.has(task);
+        element.inert = this.#errorsByTask.has(task) && !element.classList.contains("read-only");
       }
       if (isStale && updatedAtMillis) {
         this.#staleTimesByTask.set(task, updatedAtMillis);
@@ -60,6 +77,7 @@ export class Page {
       this.#renderNotices();
     };
     while (this.isOpen) {
+      const nextAction = this.#nextAction.promise;
       const startMillis = performance.now();
       const lateAfterMillis = STALE_AFTER_PENDING_MILLIS + 2 * durationMillis;
       const timer = updatedAtMillis && setTimeout(setStale, lateAfterMillis, true);
@@ -74,7 +92,7 @@ export class Page {
         Math.max(POLL_INTERVAL_MILLIS, 4 * durationMillis),
         MAX_POLL_INTERVAL_MILLIS,
       );
-      await new Promise((resolve) => setTimeout(resolve, intervalMillis));
+      await Promise.race([nextAction, new Promise((resolve) => setTimeout(resolve, intervalMillis))]);
     }
   }
 

@@ -2,13 +2,22 @@
 
 import { openActionDialog } from "./action-dialog.js";
 import { encodePath, parseJson, partition, postJson } from "./api.js";
-import { createButton, createElement, createField, createSelect, formatCount } from "./dom.js";
+import {
+  createButton,
+  createElement,
+  createField,
+  createNotice,
+  createSelect,
+  formatCount,
+  updateChildren,
+} from "./dom.js";
 import { createPreviewTable } from "./paged-table.js";
 import { isPermitted } from "./session.js";
 
 const MAX_KEYS_PER_REQUEST = 500;
 const MAX_BODY_BYTES_PER_REQUEST = 2 ** 21;
 const MAX_NAMED_COUNT = 10;
+const LOST_WRITE_REASONS = ["data_loss", "disks_unconfirmed"];
 const OUTCOME_LABELS = new Map([
   ["", "Select…"],
   ["succeeded", "succeeded: the provider applied it"],
@@ -26,9 +35,14 @@ export const mayResolveEffects = () => isPermitted("resolveEffects");
 export const mayAcknowledgeConflicts = () => isPermitted("acknowledgeConflict");
 
 /** Returns the effect of `step` with the fields that /v1/effects gives it. */
-export function convertStepToEffect(taskId, { name, provider, effect_key, attempt_count = 0 }) {
-  return { task_id: taskId, step_name: name, provider, effect_key, attempt_count };
+export function convertStepToEffect(taskId, step) {
+  const { name, provider, effect_key, reason, attempt_count = 0 } = step;
+  return { task_id: taskId, step_name: name, provider, effect_key, reason, attempt_count };
 }
+
+/** `effect` is a step or a listed effect. Lost writes may have held an attempt. */
+export const hasKnownAttempt = (effect) =>
+  effect.attempt_count > 0 || LOST_WRITE_REASONS.includes(effect.reason);
 
 export function createResolveButton(label, effects, properties) {
   return mayResolveEffects() && createButton(label, () => openResolveDialog(effects), properties);
@@ -105,7 +119,27 @@ function openResendDialog(effects) {
   });
 }
 
+function renderUnsentWarning(effects) {
+  const unsentEffects = effects.filter((effect) => !hasKnownAttempt(effect));
+  return (
+    unsentEffects.length > 0 && [
+      createNotice(
+        "warning",
+        `Baton shows no attempt for ${formatSubject(unsentEffects)}. A call that was never sent is ` +
+          "not sent after this decision either, and its task continues as if it had succeeded.",
+      ),
+      createField(
+        "It has taken effect in another way",
+        createElement("input", { id: "unsent-confirmation", type: "checkbox", required: true }),
+      ),
+    ]
+  );
+}
+
 function openResolveDialog(effects) {
+  const warningArea = createElement("div");
+  const onchange = ({ target }) =>
+    updateChildren(warningArea, target.value === "succeeded" && renderUnsentWarning(effects));
   const statusCodeInput = createElement("input", {
     name: "status_code",
     type: "number",
@@ -120,7 +154,11 @@ function openResolveDialog(effects) {
     fields: [
       effects.length > 1 && renderSelection(effects),
       createPreviewTable("Effects to resolve", effects, PREVIEW_COLUMNS),
-      createField("Outcome", createSelect({ name: "outcome", required: true }, OUTCOME_LABELS)),
+      createField(
+        "Outcome",
+        createSelect({ name: "outcome", required: true, onchange }, OUTCOME_LABELS),
+      ),
+      warningArea,
       createField("Status code (optional)", statusCodeInput),
       createField(
         "Reply body as JSON, if the task uses it",

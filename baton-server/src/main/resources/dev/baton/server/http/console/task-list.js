@@ -41,50 +41,49 @@ export function showTaskList(page, parameters) {
   const { state = "", type = "", type_version = "", label = "", held = "" } = parameters;
   const { without_worker = "" } = parameters;
   const filter = { state, type, type_version, label, held, without_worker };
-  const query = { ...filter, page_size: TASKS_PER_PAGE, page_token: "" };
-  const listedAtMillis = Date.now();
-  const tasks = [];
-  const unreachableShards = [];
   const results = createElement("div", {}, "Loading…");
-  const moreButton = createButton("Load more", () => page.runTask(loadTasks), { hidden: true });
+  let minimumCount = 1;
 
+  /** Each refresh lists from the start, until it has as many tasks as the user has loaded. */
   async function loadTasks() {
-    const previousCount = tasks.length;
-    moreButton.hidden = true;
-    try {
-      // A page can be empty before the end, when few tasks match.
-      while (query.page_token !== null && tasks.length === previousCount && page.isOpen) {
-        const listing = await getJson("v1/tasks", query);
-        tasks.push(...listing.tasks);
-        unreachableShards.push(...listing.unreachable_shards);
-        query.page_token = listing.next_page_token;
-      }
-    } finally {
-      moreButton.hidden = query.page_token === null;
+    const query = { ...filter, page_size: TASKS_PER_PAGE, page_token: "" };
+    const expectedCount = minimumCount;
+    const tasks = [];
+    const unreachableShards = [];
+    // A page can be empty before the end, when few tasks match.
+    while (query.page_token !== null && tasks.length < expectedCount && page.isOpen) {
+      const listing = await getJson("v1/tasks", query);
+      tasks.push(...listing.tasks);
+      unreachableShards.push(...listing.unreachable_shards);
+      query.page_token = listing.next_page_token;
     }
+    if (expectedCount < minimumCount) {
+      return;
+    }
+    const loadMore = () => {
+      minimumCount = tasks.length + 1;
+      page.runTask(loadTasks);
+    };
     updateChildren(
       results,
       createIncompleteNotice(unreachableShards),
       held !== "" && tasks.length > 0 && createReleaseAllButton(page, filter),
       createTable(tasks, COLUMNS, "No task matches."),
-      createElement(
-        "p",
-        { className: "muted" },
-        `Tasks shown: ${formatCount(tasks.length)} · Listed at `,
-        createTime(listedAtMillis),
-      ),
+      createElement("p", { className: "muted" }, `Tasks shown: ${formatCount(tasks.length)}`),
+      query.page_token !== null && createButton("Load more", loadMore),
     );
   }
 
-  page.append(createElement("h1", {}, "Tasks"), createSearchForm(query), results, moreButton);
-  page.runTask(loadTasks);
+  page.append(createElement("h1", {}, "Tasks"), createSearchForm(filter), results);
+  page.pollTask([results], loadTasks);
 }
 
 function createSearchForm({ state, type, type_version, label, held, without_worker }) {
   const stateLabels = new Map([["", "any"], ...STATES.map((name) => [name, name])]);
   const onsubmit = (event) => {
     event.preventDefault();
-    const { id, ...filters } = Object.fromEntries(new FormData(event.target));
+    const entries = [...new FormData(event.target)].map(([name, text]) => [name, text.trim()]);
+    const { id, ...filters } = Object.fromEntries(entries);
     const fragment = id
       ? `#task?${new URLSearchParams({ id })}`
       : `#tasks?${new URLSearchParams(filters)}`;
