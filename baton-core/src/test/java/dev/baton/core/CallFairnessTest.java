@@ -6,6 +6,8 @@ import static dev.baton.core.RecordingGateway.QUERYABLE;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.StatusQueryResult;
@@ -13,8 +15,11 @@ import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskUpdate;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CallFairnessTest extends ShardFixture {
   private static final String BULK_TASK_ID = "bulk";
@@ -32,6 +37,33 @@ class CallFairnessTest extends ShardFixture {
     assertThat(getCallingTaskIds())
         .hasSize(BULK_CALL_COUNT + 2)
         .startsWith(BULK_TASK_ID, TASK_ID, BULK_TASK_ID, TASK_ID, BULK_TASK_ID);
+  }
+
+  /** A limit on open calls frees capacity with each reply, and a rate limit does so later. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sharesProviderLimitEquallyBetweenOldAndYoungTasks(boolean freesCapacityWithReply) {
+    int taskCount = 10;
+    gateway.reservationBudget = 1;
+    for (int index = 0; index < taskCount; index++) {
+      advanceClock(Duration.ofSeconds(1));
+      scheduleCalls("task-" + index, PLAIN, 1);
+    }
+
+    for (int index = 0; index < 5 * taskCount - 1; index++) {
+      String taskId = getCallingTaskIds().get(index);
+      gateway.calls.get(index).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+      settle();
+      gateway.reservationBudget += freesCapacityWithReply ? 1 : 0;
+      int stepIndex = Collections.frequency(getCallingTaskIds(), taskId);
+      scheduleStep(taskId, stepIndex, buildCall(taskId, PLAIN, stepIndex));
+      gateway.reservationBudget += freesCapacityWithReply ? 0 : 1;
+      runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(getCallingTaskIds().stream().collect(groupingBy(id -> id, counting())).values())
+        .hasSize(taskCount)
+        .containsOnly(5L);
   }
 
   @Test
@@ -131,12 +163,16 @@ class CallFairnessTest extends ShardFixture {
     TaskUpdate.Builder update =
         buildUpdate(taskId, 0, buildEffect(provider)).toBuilder().clearSteps();
     for (int index = 0; index < callCount; index++) {
-      StepDefinition.Builder step = buildEffect(provider).setName("step-" + index);
-      step.getRequestBuilder().setPath("/" + taskId);
-      update.addSteps(step);
+      update.addSteps(buildCall(taskId, provider, index));
     }
     submitUpdate(update.build());
     settle();
+  }
+
+  private static StepDefinition.Builder buildCall(String taskId, String provider, int stepIndex) {
+    StepDefinition.Builder step = buildEffect(provider).setName("step-" + stepIndex);
+    step.getRequestBuilder().setPath("/" + taskId);
+    return step;
   }
 
   private List<String> getCallingTaskIds() {

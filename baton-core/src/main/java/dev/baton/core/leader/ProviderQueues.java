@@ -27,6 +27,7 @@ final class ProviderQueues {
   private final Map<Action, TicketQueue> queues = new EnumMap<>(Action.class);
   private final List<TicketQueue> callQueues;
   private boolean hasBacklog;
+  private boolean hasReleasedCall;
 
   ProviderQueues(long nowNanos) {
     pacer = new BacklogPacer(nowNanos);
@@ -43,6 +44,25 @@ final class ProviderQueues {
 
   @Nullable Ticket findFirstTicket(Action action) {
     return getQueue(action).findFirstTicket();
+  }
+
+  void recordRelease() {
+    pacer.recordRelease();
+    hasReleasedCall = true;
+  }
+
+  /**
+   * A gateway that accepts some calls and refuses others enforces a limit of the provider. Its rate
+   * can be below that of new calls, so ranks would starve the youngest tasks.
+   */
+  void recordGatewayRefusal() {
+    getQueue(Action.SEND).setFifoOrder(hasReleasedCall);
+  }
+
+  /** The pacer's rate exceeds that of new calls, so every rank is served. */
+  void recordPacerRefusal() {
+    hasReleasedCall = false;
+    getQueue(Action.SEND).setFifoOrder(false);
   }
 
   void restoreSkippedTasks() {

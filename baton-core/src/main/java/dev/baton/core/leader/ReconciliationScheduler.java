@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ImmutableList;
-import dev.baton.core.admission.BacklogPacer;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.CallDispatcher.ProposedPermit;
 import dev.baton.core.leader.WaitingCalls.Action;
@@ -135,7 +134,7 @@ final class ReconciliationScheduler {
             .getGateway()
             .tryReserve(request.getProvider(), task.getId(), request.getSerializedSize());
     if (reservation != null) {
-      queues.pacer.recordRelease();
+      queues.recordRelease();
     }
     return reservation;
   }
@@ -233,10 +232,10 @@ final class ReconciliationScheduler {
       }
       boolean hasLeftQueue =
           switch (action) {
-            case SEND, RESEND -> tryProposePermit(ticket, policy, queues.pacer);
+            case SEND, RESEND -> tryProposePermit(ticket, policy, queues);
             case QUERY -> tryQueryStatus(ticket, policy);
             case QUERY_OR_RESEND ->
-                tryQueryStatus(ticket, policy) || tryProposePermit(ticket, policy, queues.pacer);
+                tryQueryStatus(ticket, policy) || tryProposePermit(ticket, policy, queues);
           };
       if (hasLeftQueue) {
         count++;
@@ -256,7 +255,7 @@ final class ReconciliationScheduler {
   }
 
   /** Returns false, and leaves the ticket in its queue, if there is no capacity. */
-  private boolean tryProposePermit(Ticket ticket, ProviderPolicy policy, BacklogPacer pacer) {
+  private boolean tryProposePermit(Ticket ticket, ProviderPolicy policy, ProviderQueues queues) {
     OpenStep step = ticket.step;
     OpenStepRecord record = step.getRecord();
     Assignment assignment = owners.findAssignment(step.getTask().getGroup());
@@ -264,7 +263,8 @@ final class ReconciliationScheduler {
       delayTicket(ticket, TRANSFER_RECHECK_MILLIS);
       return true;
     }
-    if (!pacer.canRelease()) {
+    if (!queues.pacer.canRelease()) {
+      queues.recordPacerRefusal();
       return false;
     }
     EffectGateway.Reservation reservation =
@@ -272,9 +272,10 @@ final class ReconciliationScheduler {
             .getGateway()
             .tryReserve(record.getProvider(), step.getTask().getId(), record.getRequestBytes());
     if (reservation == null) {
+      queues.recordGatewayRefusal();
       return false;
     }
-    pacer.recordRelease();
+    queues.recordRelease();
     waitingCalls.dequeueTicket(ticket);
     ProposedPermit permit =
         new ProposedPermit(

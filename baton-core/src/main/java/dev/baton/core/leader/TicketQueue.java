@@ -3,21 +3,23 @@ package dev.baton.core.leader;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import dev.baton.core.leader.WaitingCalls.Ticket;
 import dev.baton.core.state.Task;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.LinkedHashMap;
 import java.util.NavigableSet;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tickets that wait for one action at one provider. Tasks are served in order of rank and then
- * round-robin, so a ticket does not wait for another task's whole backlog.
+ * round-robin, so a ticket does not wait for another task's whole backlog. {@link #setFifoOrder}
+ * ignores the ranks.
  */
 final class TicketQueue {
   /** So many of a task's parallel first attempts keep its rank, so that the task can continue. */
@@ -36,7 +38,8 @@ final class TicketQueue {
     }
   }
 
-  private final Map<Long, TaskTickets> tasksByInstance = new HashMap<>();
+  // In the order in which the tasks arrived or were last served.
+  private final SequencedMap<Long, TaskTickets> tasksByInstance = new LinkedHashMap<>();
   // Invariant: each task with tickets is in exactly one of these two sets.
   private final NavigableSet<TaskTickets> readyTasks =
       new TreeSet<>(
@@ -45,12 +48,17 @@ final class TicketQueue {
   private final Set<TaskTickets> skippedTasks = new HashSet<>();
   private final WaitingCalls.Action action;
   private final Multiset<String> taskCountsByType = HashMultiset.create();
+  private boolean isFifoOrder;
   private long lastRank;
   private int ticketCount;
   private long scheduledAtSumMillis;
 
   TicketQueue(WaitingCalls.Action action) {
     this.action = action;
+  }
+
+  void setFifoOrder(boolean isFifoOrder) {
+    this.isFifoOrder = isFifoOrder;
   }
 
   /** Returns a rank behind every queued ticket. A negative rank precedes all of these. */
@@ -88,6 +96,7 @@ final class TicketQueue {
       skippedTasks.remove(task);
     } else if (wasFirst) {
       task.servedCount++;
+      tasksByInstance.putLast(task.taskInstance, task);
       setRank(task, computeNextRank(task));
     }
   }
@@ -118,11 +127,20 @@ final class TicketQueue {
   /** Returns whether a new ticket of {@code task} with {@code rank} would be served first. */
   boolean isFirstRank(Task task, long rank) {
     return readyTasks.isEmpty()
-        || (rank < readyTasks.first().rank && !tasksByInstance.containsKey(task.getInstance()));
+        || (!isFifoOrder
+            && rank < readyTasks.first().rank
+            && !tasksByInstance.containsKey(task.getInstance()));
   }
 
   @Nullable Ticket findFirstTicket() {
-    return readyTasks.isEmpty() ? null : readyTasks.first().tickets.first();
+    if (readyTasks.isEmpty()) {
+      return null;
+    }
+    TaskTickets first =
+        isFifoOrder
+            ? Iterables.find(tasksByInstance.values(), task -> !skippedTasks.contains(task))
+            : readyTasks.first();
+    return first.tickets.first();
   }
 
   /** Hides the tickets of the task of {@code ticket} until {@link #restoreSkippedTasks}. */
