@@ -140,15 +140,18 @@ public final class SimulatedCluster implements AutoCloseable {
     promiseCheckers.get(shard).discardPromises();
   }
 
-  /** Passes an operator's acceptance to every running replica of {@code shard}. */
-  void acceptLoss(int shard) {
+  /** Returns whether a running replica of {@code shard} was waiting for this acceptance. */
+  boolean acceptLoss(int shard) {
+    boolean isAccepted = false;
     for (SimulatedServer server : servers) {
       SimulatedReplica replica = server.replicas[shard];
       if (replica != null && server.isRunning() && replica.replica.acceptLoss()) {
         trace(server, "accepts the loss of shard " + shard);
         checkers.get(shard).recordAcceptance();
+        isAccepted = true;
       }
     }
+    return isAccepted;
   }
 
   /** Proposes a command on {@code server}, which must be running, in the term that it leads. */

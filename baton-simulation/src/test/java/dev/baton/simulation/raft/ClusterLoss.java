@@ -319,8 +319,9 @@ final class ClusterLoss {
       return;
     }
     for (int shard = 0; shard < cluster.shardCount; shard++) {
-      if (cluster.checkers.get(shard).isRecovering()) {
-        cluster.acceptLoss(shard);
+      if (cluster.checkers.get(shard).isRecovering() && cluster.acceptLoss(shard)) {
+        // The other voters may need an acceptance too before they form a majority.
+        conflictMillis[shard] = 0;
       }
       SimulatedServer server = findServerToErase(shard);
       conflictMillis[shard] = server == null ? 0 : conflictMillis[shard] + OPERATOR_INTERVAL_MILLIS;
