@@ -140,7 +140,7 @@ final class TicketQueue {
         isFifoOrder
             ? Iterables.find(tasksByInstance.values(), task -> !skippedTasks.contains(task))
             : readyTasks.first();
-    return first.tickets.first();
+    return requireNonNull(first).tickets.first();
   }
 
   /** Hides the tickets of the task of {@code ticket} until {@link #restoreSkippedTasks}. */
