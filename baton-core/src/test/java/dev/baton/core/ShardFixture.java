@@ -113,7 +113,7 @@ abstract class ShardFixture {
     store = store.createCopy();
     shard =
         new Shard(
-            new ShardSettings("test", 0, "a", historyRetention, ID_RETENTION),
+            new ShardSettings("test", 0, 1, "a", historyRetention, ID_RETENTION),
             new ShardEnvironment(
                 () -> nowNanos,
                 () -> Instant.ofEpochMilli(wallClockOffsetMillis).plusNanos(nowNanos),

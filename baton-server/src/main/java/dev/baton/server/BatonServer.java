@@ -367,7 +367,12 @@ public final class BatonServer implements Closeable {
   private Shard createShard(int index, Executor shardExecutor, Executor readExecutor) {
     return new Shard(
         new ShardSettings(
-            config.clusterName(), index, node.region(), config.retention(), config.idRetention()),
+            config.clusterName(),
+            index,
+            config.shardCount(),
+            node.region(),
+            config.retention(),
+            config.idRetention()),
         new ShardEnvironment(
             System::nanoTime,
             InstantSource.system(),

@@ -60,6 +60,7 @@ final class ServerProcess {
             new ShardSettings(
                 Cluster.NAME,
                 0,
+                1,
                 String.valueOf(region),
                 cluster.historyRetention,
                 Cluster.ID_RETENTION),

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Drives the real shard logic and one worker from the test's thread. Entries commit at once. */
@@ -49,15 +50,18 @@ final class SimulatedShard implements AutoCloseable {
     shard =
         new Shard(
             new ShardSettings(
-                "test", 0, InProcessWorker.REGION, StepRules.MAX_DURATION, StepRules.MAX_DURATION),
+                "test",
+                0,
+                1,
+                InProcessWorker.REGION,
+                StepRules.MAX_DURATION,
+                StepRules.MAX_DURATION),
             new ShardEnvironment(
                 () -> TimeUnit.MILLISECONDS.toNanos(clock.getElapsedMillis()),
                 clock,
                 List::of,
                 gateway,
-                (shardIndex, command, callback) -> {
-                  throw new IllegalStateException("The only leader never forwards a command");
-                },
+                this::routeCommand,
                 action -> clock.scheduleAction(0, action),
                 Runnable::run,
                 new MinimumCommitLatency(),
@@ -142,6 +146,10 @@ final class SimulatedShard implements AutoCloseable {
     worker.close();
   }
 
+  private void routeCommand(int shardIndex, Command command, Consumer<CommandResult> callback) {
+    clock.scheduleAction(0, () -> shard.submitCommand(command, callback));
+  }
+
   private void runUntilQuiescent() {
     do {
       shard.tick();
@@ -179,6 +187,9 @@ final class SimulatedShard implements AutoCloseable {
         lastActivityMillis = clock.getElapsedMillis();
       }
       scheduleTick(command.getStartTask().getSpecification().getTimeoutMillis());
+      for (Command message : command.getDeliverMessages().getCommandsList()) {
+        scheduleTick(message.getStartTask().getSpecification().getTimeoutMillis());
+      }
       for (StepDefinition step : command.getUpdateTask().getUpdate().getStepsList()) {
         scheduleTick(step.getDurationMillis());
         isReplacementDue |= replacesWorkerAfterUpdates;

@@ -24,6 +24,7 @@ public final class StateMachine {
   private final ExpiryApplier expiry;
   private final DataLossApplier losses;
   private final RequestDeduplicator requests;
+  private final MessageApplier messages;
   private final Function<Command, CommandResult> parsedCommandApplier = this::applyParsedCommand;
 
   public StateMachine(String clusterName, ShardState state, ApplyObserver observer) {
@@ -49,6 +50,7 @@ public final class StateMachine {
             new LocalEffectApplier(state, observer, steps, outcomes, losses));
     expiry = new ExpiryApplier(state);
     requests = new RequestDeduplicator(state);
+    messages = new MessageApplier(state, parsedCommandApplier);
   }
 
   public void applyEntry(long index, long term, LogEntry entry) {
@@ -128,7 +130,15 @@ public final class StateMachine {
       case SET_PROVIDER_PAUSED -> calls.applyProviderPause(command.getSetProviderPaused());
       case GATEWAY_REPORT -> calls.applyGatewayReport(command.getGatewayReport());
       case UPDATE_MEMBERSHIP -> MembershipApplier.applyUpdate(state, command.getUpdateMembership());
-      case UPDATE_TASK, REPORT_ATTEMPT, FIRE_TIMER, KIND_NOT_SET ->
+      case DELIVER_MESSAGES -> messages.applyDelivery(command.getDeliverMessages());
+      case ACKNOWLEDGE_MESSAGES -> messages.applyAcknowledgements(command.getAcknowledgeMessages());
+      case REPORT_CHILD,
+          STOP_CHILD,
+          REPEAT_MESSAGES,
+          UPDATE_TASK,
+          REPORT_ATTEMPT,
+          FIRE_TIMER,
+          KIND_NOT_SET ->
           throw new IllegalStateException(
               "The log holds a command that this release cannot apply.");
     };

@@ -23,6 +23,7 @@ import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -151,18 +152,24 @@ final class CallDispatcher {
    * it in the log. A call that the command leaves open gets a new permit.
    */
   void proposeRevocation(String taskId, Command command, Consumer<CommandResult> callback) {
-    Task task = context.state().getTasks().findLiveTask(taskId);
-    if (task != null) {
-      task.getOpenSteps().forEach(this::endUnsentAttempt);
-      task.getOpenSteps().forEach(this::revokePermit);
+    proposeRevocation(List.of(taskId), command, callback);
+  }
+
+  void proposeRevocation(List<String> taskIds, Command command, Consumer<CommandResult> callback) {
+    for (String taskId : taskIds) {
+      Task task = context.state().getTasks().findLiveTask(taskId);
+      if (task != null) {
+        task.getOpenSteps().forEach(this::endUnsentAttempt);
+        task.getOpenSteps().forEach(this::revokePermit);
+      }
     }
-    tasksBeingRevoked.add(taskId);
+    tasksBeingRevoked.addAll(taskIds);
     context
         .proposals()
         .addCommand(
             command,
             result -> {
-              tasksBeingRevoked.remove(taskId);
+              taskIds.forEach(tasksBeingRevoked::remove);
               callback.accept(result);
             });
   }

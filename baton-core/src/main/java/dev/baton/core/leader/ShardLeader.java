@@ -48,6 +48,8 @@ public final class ShardLeader implements ApplyObserver {
   private final InheritedPermits inheritedPermits;
   private final InFlightValidator inFlightCalls;
   private final StartProposer starts;
+  private final MessageSender messages;
+  private final DeliveryProposer deliveries;
 
   private @Nullable Handover handover;
 
@@ -102,6 +104,8 @@ public final class ShardLeader implements ApplyObserver {
     inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
     inFlightCalls = new InFlightValidator(context, dispatcher, inheritedPermits);
     starts = new StartProposer(context);
+    messages = new MessageSender(context);
+    deliveries = new DeliveryProposer(context, assigner, dispatcher);
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
     DataLoss loss = new DataLossDetector(replica, state, election).findLoss();
     if (loss != null) {
@@ -166,6 +170,8 @@ public final class ShardLeader implements ApplyObserver {
             || command.hasResendEffect()
             || command.hasCancelTask()
             || command.hasTerminateTask()
+            || (command.hasDeliverMessages()
+                && DeliveryProposer.revokesPermits(command.getDeliverMessages()))
             || command.getSetProviderPaused().getPaused();
     if (context.lease().isReleased() || (revokesPermits && !mayChangeEpochs())) {
       callback.accept(NOT_LEADER);
@@ -203,6 +209,8 @@ public final class ShardLeader implements ApplyObserver {
       dispatcher.proposePause(command, callback);
     } else if (command.hasGatewayReport()) {
       dispatcher.proposeGatewayReport(command, callback);
+    } else if (command.hasDeliverMessages()) {
+      deliveries.proposeDelivery(command.getDeliverMessages(), callback);
     } else if (changesVersion) {
       assigner.proposeVersionChange(command, callback);
     } else {
@@ -224,6 +232,7 @@ public final class ShardLeader implements ApplyObserver {
         prefetcher.announceTimers(context.clock().getMillis());
       }
       timers.proposeDueCommands(context.clock().getMillis());
+      messages.sendDueBatches();
       if (context.lease().isRenewalRequested() && proposals.isIdle()) {
         proposals.proposeEntry(context.getNanos());
       }

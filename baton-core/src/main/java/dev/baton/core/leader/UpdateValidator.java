@@ -101,7 +101,7 @@ final class UpdateValidator {
       }
       case STEP_KIND_LOCAL -> findSizeError("The result", step.getLocalValue());
       case STEP_KIND_SLEEP, STEP_KIND_SIGNAL -> null;
-      case STEP_KIND_UNSPECIFIED, UNRECOGNIZED ->
+      case STEP_KIND_CHILD, STEP_KIND_SEND_SIGNAL, STEP_KIND_UNSPECIFIED, UNRECOGNIZED ->
           "This server does not know kind=" + step.getKindValue() + ".";
     };
   }

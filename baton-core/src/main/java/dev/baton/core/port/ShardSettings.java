@@ -12,6 +12,7 @@ import java.time.Duration;
 public record ShardSettings(
     String clusterName,
     int shard,
+    int shardCount,
     String region,
     Duration historyRetention,
     Duration idRetention) {}

@@ -42,6 +42,7 @@ public final class ShardState {
   private final StepTable steps;
   private final ConflictTable conflicts;
   private final AttachmentTable attachments;
+  private final MessageOutbox outbox;
   private final StopLog stops = new StopLog();
   private final ShardRecord.Builder record =
       ShardRecord.newBuilder().setFormatVersion(FormatVersions.OLDEST_LOG_ENTRY);
@@ -64,6 +65,7 @@ public final class ShardState {
     steps = new StepTable(transaction, timers, tasks, memory);
     conflicts = new ConflictTable(store, transaction);
     attachments = new AttachmentTable(transaction, tasks);
+    outbox = new MessageOutbox(store, transaction, record);
     store.scan(
         Keyspace.LIVE,
         new byte[] {StateKeys.GROUP},
@@ -107,6 +109,10 @@ public final class ShardState {
 
   public AttachmentTable getAttachments() {
     return attachments;
+  }
+
+  public MessageOutbox getOutbox() {
+    return outbox;
   }
 
   public StopLog getStops() {

@@ -48,6 +48,7 @@ public final class StateKeys {
   private static final byte ATTACHMENT = 'I';
   private static final byte SEARCH = 'L';
   private static final byte MEMBERSHIP = 'M';
+  static final byte MESSAGE = 'O';
   private static final byte SIGNAL_DIGEST_PART = 0;
   private static final byte SIGNAL_VALUE_PART = 1;
   private static final byte SAVED_OUTCOME_PART = 2;
@@ -64,6 +65,10 @@ public final class StateKeys {
 
   public static byte[] encodeMembershipKey() {
     return new byte[] {MEMBERSHIP};
+  }
+
+  static byte[] encodeMessageKey(long sequence) {
+    return startKey(MESSAGE, sequence, 0).array();
   }
 
   static byte[] encodeGroupKey(GroupId id) {
@@ -190,6 +195,9 @@ public final class StateKeys {
    * Returns whether the record with {@code indexKey} holds a payload, which must not outlast it.
    */
   public static boolean isPayloadKey(byte[] indexKey) {
+    if (indexKey[0] == MESSAGE) {
+      return true;
+    }
     return indexKey.length > TASK_PART_OFFSET
         && indexKey[0] == ATTACHMENT
         && (indexKey[TASK_PART_OFFSET] == SIGNAL_VALUE_PART

@@ -18,7 +18,7 @@ public final class TestShards {
 
   public static Shard createShard(int index, Executor shardExecutor, Executor readExecutor) {
     return new Shard(
-        new ShardSettings("test", index, "a", Duration.ofDays(1), Duration.ofDays(1)),
+        new ShardSettings("test", index, 1, "a", Duration.ofDays(1), Duration.ofDays(1)),
         new ShardEnvironment(
             System::nanoTime,
             InstantSource.system(),

@@ -27,7 +27,7 @@ final class Shards {
 
   static Shard createShard(EventLoop loop, EffectGateway gateway, Executor readExecutor) {
     return new Shard(
-        new ShardSettings("benchmark", 0, "a", HISTORY_RETENTION, ID_RETENTION),
+        new ShardSettings("benchmark", 0, 1, "a", HISTORY_RETENTION, ID_RETENTION),
         new ShardEnvironment(
             () -> MILLISECONDS.toNanos(loop.getMillis()),
             () -> Instant.ofEpochMilli(START_WALL_MILLIS + loop.getMillis()),
