@@ -36,7 +36,8 @@ public final class BatonWorker implements AutoCloseable {
             builder.registry,
             InstantSource.system(),
             new RuntimeSettings(
-                builder.cacheLimitBytes, builder.codeTimeout, builder.deploymentTimeout));
+                builder.cacheLimitBytes, builder.codeTimeout, builder.deploymentTimeout),
+            builder.isJvmDedicated);
     connections =
         new ConnectionPool(
             builder.endpoint, runtime.createHello(builder.name, builder.region), runtime);
@@ -88,6 +89,7 @@ public final class BatonWorker implements AutoCloseable {
     private long cacheLimitBytes = RuntimeSettings.DEFAULT.cacheLimitBytes();
     private Duration codeTimeout = RuntimeSettings.DEFAULT.codeTimeout();
     private Duration deploymentTimeout = RuntimeSettings.DEFAULT.deploymentTimeout();
+    private boolean isJvmDedicated;
 
     private Builder(ClusterEndpoint endpoint, String region) {
       checkArgument(!region.isBlank(), "region must not be blank");
@@ -133,6 +135,18 @@ public final class BatonWorker implements AutoCloseable {
     @CanIgnoreReturnValue
     public Builder setDeploymentTimeout(Duration deploymentTimeout) {
       this.deploymentTimeout = deploymentTimeout;
+      return this;
+    }
+
+    /**
+     * Declares that the JVM runs nothing but this worker. While it is busy, the worker then limits
+     * all virtual threads to one carrier thread, unless one of them waits for 10 ms. That saves a
+     * fifth of the tasks' CPU time (journal/worker-runtime.md). It is off by default, because it
+     * would delay the virtual threads of an application that embeds the worker.
+     */
+    @CanIgnoreReturnValue
+    public Builder setDedicatedJvm(boolean isJvmDedicated) {
+      this.isJvmDedicated = isJvmDedicated;
       return this;
     }
 

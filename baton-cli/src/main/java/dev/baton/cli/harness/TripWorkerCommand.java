@@ -21,6 +21,7 @@ public final class TripWorkerCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     BatonWorker.builder(connection.createEndpoint(), region)
         .registerTaskType(TripTask.TASK_TYPE, 1, TripTask.Trip.class, new TripTask())
+        .setDedicatedJvm(true)
         .start()
         .runUntilShutdown();
     return ExitCode.OK;

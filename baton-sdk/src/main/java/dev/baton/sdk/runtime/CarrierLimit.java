@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * Withholds the carrier threads that a busy worker does not need. Every frame would otherwise wake
  * all of them, each to run a few tasks with cold caches. See journal/worker-runtime.md.
  *
- * <p>The application's virtual threads share the carriers, and so the probe of their delay.
+ * <p>The limit applies to all virtual threads of the JVM, so only a dedicated JVM has it.
  */
 final class CarrierLimit {
   /** With fewer messages in a tick, wake-ups cost little and frames are too rare to probe. */
@@ -34,9 +34,9 @@ final class CarrierLimit {
   }
 
   /** Leaves a parallelism alone that the application has configured. */
-  static CarrierLimit createForScheduler() {
+  static CarrierLimit createForScheduler(boolean isJvmDedicated) {
     return new CarrierLimit(
-        System.getProperty(PARALLELISM_PROPERTY) == null
+        isJvmDedicated && System.getProperty(PARALLELISM_PROPERTY) == null
             ? Runtime.getRuntime().availableProcessors()
             : 1,
         new RunQueueProbe(Thread::startVirtualThread, System::nanoTime)::measureDelayNanos,

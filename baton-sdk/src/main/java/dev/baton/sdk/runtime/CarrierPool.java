@@ -121,7 +121,7 @@ final class CarrierPool {
   }
 
   /** The scheduler's MBean, which sets the same parallelism, exists only from Java 24. */
-  private static @Nullable ForkJoinPool findScheduler() {
+  static @Nullable ForkJoinPool findScheduler() {
     for (Thread thread : Thread.getAllStackTraces().keySet()) {
       if (thread instanceof ForkJoinWorkerThread carrier
           && carrier.getClass().getName().equals(CARRIER_CLASS_NAME)) {

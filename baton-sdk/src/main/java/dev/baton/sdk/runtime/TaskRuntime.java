@@ -19,11 +19,21 @@ public final class TaskRuntime implements AutoCloseable {
   private final long startedAtMillis;
   private final RuntimeActivity activity = new RuntimeActivity();
   private final StringCache inputStrings = new StringCache();
-  private final CarrierLimit carrierLimit = CarrierLimit.createForScheduler();
+  private final CarrierLimit carrierLimit;
   private final ExecutionCache cache;
   private final CodeWatchdog watchdog;
 
   public TaskRuntime(TaskRegistry registry, InstantSource clock, RuntimeSettings settings) {
+    this(registry, clock, settings, /* isJvmDedicated= */ false);
+  }
+
+  /** See {@link dev.baton.sdk.BatonWorker.Builder#setDedicatedJvm}. */
+  public TaskRuntime(
+      TaskRegistry registry,
+      InstantSource clock,
+      RuntimeSettings settings,
+      boolean isJvmDedicated) {
+    carrierLimit = CarrierLimit.createForScheduler(isJvmDedicated);
     this.settings = settings;
     this.registry = registry;
     this.clock = clock;
@@ -71,7 +81,6 @@ public final class TaskRuntime implements AutoCloseable {
       while (true) {
         Thread.sleep(CodeWatchdog.TICK_INTERVAL);
         activity.sampleHeapUse();
-        carrierLimit.tick();
         runMaintenance(System.nanoTime());
       }
     } catch (InterruptedException e) {
@@ -82,6 +91,7 @@ public final class TaskRuntime implements AutoCloseable {
   }
 
   public void runMaintenance(long nowNanos) {
+    carrierLimit.tick();
     cache.evictExecutions(nowNanos);
     watchdog.checkExecutions();
     activity.isolationQueue.tick();

@@ -1,5 +1,6 @@
 package dev.baton.sdk.runtime;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,9 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CarrierPoolTest {
   /** Exits normally if virtual threads run while others occupy every carrier thread. */
@@ -67,6 +72,36 @@ class CarrierPoolTest {
     }
   }
 
+  /** Exits with 10 plus the scheduler's parallelism after a busy tick of a worker. */
+  static final class BusyWorkerProgram {
+    public static void main(String[] arguments) throws InterruptedException {
+      Thread.startVirtualThread(() -> {}).join();
+      var runtime =
+          new TaskRuntime(
+              TaskRegistry.EMPTY,
+              InstantSource.system(),
+              RuntimeSettings.DEFAULT,
+              /* isJvmDedicated= */ Boolean.getBoolean("dedicated"));
+      ForkJoinPool scheduler = requireNonNull(CarrierPool.findScheduler());
+      // A probe that a slow machine delays prevents the limit for one tick.
+      for (int tick = 0; tick < 100 && scheduler.getParallelism() > 1; tick++) {
+        runtime.recordFrame(CarrierLimit.BUSY_MESSAGE_COUNT);
+        runtime.runMaintenance(System.nanoTime());
+        Thread.startVirtualThread(() -> {}).join();
+      }
+      System.exit(10 + scheduler.getParallelism());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 4", "true, 1"})
+  void limitsCarriersOnlyInADedicatedJvm(boolean isDedicated, int expectedParallelism)
+      throws Exception {
+    int exitCode = runProgram(BusyWorkerProgram.class, "-Ddedicated=" + isDedicated);
+
+    assertThat(exitCode - 10).isEqualTo(expectedParallelism);
+  }
+
   @Test
   void runsTheBacklogOfAnOccupiedCarrierOnRestoredOnes() throws Exception {
     assertProgramExits(RestoringProgram.class, /* parallelism= */ 8);
@@ -79,12 +114,18 @@ class CarrierPoolTest {
   }
 
   private static void assertProgramExits(Class<?> program, int parallelism) throws Exception {
+    assertThat(runProgram(program, "-Djdk.virtualThreadScheduler.parallelism=" + parallelism))
+        .isZero();
+  }
+
+  private static int runProgram(Class<?> program, String javaOption) throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:TieredStopAtLevel=1",
                 "--limit-modules=java.management,java.naming,java.xml",
-                "-Djdk.virtualThreadScheduler.parallelism=" + parallelism,
+                "-XX:ActiveProcessorCount=4",
+                javaOption,
                 "-cp",
                 System.getProperty("java.class.path"),
                 program.getName())
@@ -93,7 +134,7 @@ class CarrierPoolTest {
             .start();
     try {
       assertThat(process.waitFor(60, SECONDS)).as("the waiting threads have run").isTrue();
-      assertThat(process.exitValue()).isZero();
+      return process.exitValue();
     } finally {
       process.destroyForcibly();
     }
