@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -83,6 +84,9 @@ final class ServerCommand implements Callable<Integer> {
             selectMarkerDirectory(),
             diskConfirmedCurrent,
             Strings.isNullOrEmpty(listenAddress) ? null : HostAndPort.fromString(listenAddress));
+    // OpenTelemetry logs through java.util.logging.
+    SLF4JBridgeHandler.removeHandlersForRootLogger();
+    SLF4JBridgeHandler.install();
     AsyncLogging.installQueue(AsyncLogging.getRootLogger());
     try {
       BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);

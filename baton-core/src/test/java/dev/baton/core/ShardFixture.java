@@ -15,6 +15,7 @@ import dev.baton.core.port.PeerSampler;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
+import dev.baton.core.port.TaskTracer;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
@@ -151,6 +152,7 @@ abstract class ShardFixture {
                     taskMetrics.add(state + " " + ageMillis);
                   }
                 },
+                TaskTracer.NONE,
                 () -> allowance));
     observedStore = new ObservedStore(store);
     shard.loadState(observedStore);

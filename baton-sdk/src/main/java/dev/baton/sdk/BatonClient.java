@@ -1,5 +1,7 @@
 package dev.baton.sdk;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
@@ -9,6 +11,7 @@ import dev.baton.protocol.TraceParents;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.runtime.Payloads;
+import io.opentelemetry.api.trace.Span;
 import java.net.HttpURLConnection;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -77,12 +80,13 @@ public final class BatonClient implements AutoCloseable {
     if (options.typeVersion() != 0) {
       body.put("type_version", options.typeVersion());
     }
-    String traceParent = options.traceParent();
+    String traceParent =
+        requireNonNullElse(options.traceParent(), TraceParents.formatHeader(Span.current()));
     HttpResponse<byte[]> reply =
         httpClient.sendRequest(
             "PUT",
             createTaskPath(taskId),
-            traceParent == null ? Map.of() : Map.of(TraceParents.HEADER_NAME, traceParent),
+            traceParent.isEmpty() ? Map.of() : Map.of(TraceParents.HEADER_NAME, traceParent),
             JsonCodec.ENVELOPE.writeValue(body));
     return reply.statusCode() == HttpURLConnection.HTTP_CREATED || Map.of().equals(options.labels())
         ? LabelStatus.SAVED

@@ -8,6 +8,8 @@ import dev.baton.sdk.connection.ConnectionPool;
 import dev.baton.sdk.runtime.RuntimeSettings;
 import dev.baton.sdk.runtime.TaskRegistry;
 import dev.baton.sdk.runtime.TaskRuntime;
+import io.opentelemetry.api.OpenTelemetry;
+import io.opentelemetry.api.trace.TracerProvider;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -36,7 +38,10 @@ public final class BatonWorker implements AutoCloseable {
             builder.registry,
             InstantSource.system(),
             new RuntimeSettings(
-                builder.cacheLimitBytes, builder.codeTimeout, builder.deploymentTimeout),
+                builder.cacheLimitBytes,
+                builder.codeTimeout,
+                builder.deploymentTimeout,
+                builder.tracerProvider),
             builder.isJvmDedicated);
     connections =
         new ConnectionPool(
@@ -90,6 +95,7 @@ public final class BatonWorker implements AutoCloseable {
     private Duration codeTimeout = RuntimeSettings.DEFAULT.codeTimeout();
     private Duration deploymentTimeout = RuntimeSettings.DEFAULT.deploymentTimeout();
     private boolean isJvmDedicated;
+    private TracerProvider tracerProvider = RuntimeSettings.DEFAULT.tracerProvider();
 
     private Builder(ClusterEndpoint endpoint, String region) {
       checkArgument(!region.isBlank(), "region must not be blank");
@@ -147,6 +153,13 @@ public final class BatonWorker implements AutoCloseable {
     @CanIgnoreReturnValue
     public Builder setDedicatedJvm(boolean isJvmDedicated) {
       this.isJvmDedicated = isJvmDedicated;
+      return this;
+    }
+
+    /** Adds a span to its task's trace for each attempt of a local step. */
+    @CanIgnoreReturnValue
+    public Builder setOpenTelemetry(OpenTelemetry openTelemetry) {
+      tracerProvider = openTelemetry.getTracerProvider();
       return this;
     }
 

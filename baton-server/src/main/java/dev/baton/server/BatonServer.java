@@ -1,5 +1,7 @@
 package dev.baton.server;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
@@ -13,6 +15,7 @@ import dev.baton.core.admission.WorkClass;
 import dev.baton.core.port.MinimumCommitLatency;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
+import dev.baton.core.port.TaskTracer;
 import dev.baton.gateway.HttpEffectGateway;
 import dev.baton.protocol.CallCounters;
 import dev.baton.protocol.FormatVersions;
@@ -29,6 +32,7 @@ import dev.baton.server.cluster.NodeStatusExchange;
 import dev.baton.server.cluster.PeerSampleExchange;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.NodeConfig;
+import dev.baton.server.config.TracingConfig;
 import dev.baton.server.http.ApiBackend;
 import dev.baton.server.http.HttpApi;
 import dev.baton.server.load.LoadMonitor;
@@ -50,6 +54,9 @@ import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ResourceUsage;
 import dev.baton.server.shard.StorageMonitor;
+import dev.baton.server.tracing.ServerTracer;
+import dev.baton.server.tracing.SpanExport;
+import dev.baton.server.tracing.StartTracer;
 import dev.baton.server.worker.WorkerEndpoint;
 import dev.baton.transport.NettyPeerTransport;
 import dev.baton.transport.PeriodicTasks;
@@ -95,6 +102,7 @@ public final class BatonServer implements Closeable {
   private final ClusterRouter router;
   private final HttpEffectGateway gateway;
   private final LeaderMetrics leaderMetrics;
+  private final @Nullable ServerTracer tracer;
   private final WorkerEndpoint workers;
   private final Journal journal;
   private final LoadMonitor loadMonitor;
@@ -137,6 +145,13 @@ public final class BatonServer implements Closeable {
     var metrics = new MetricsEndpoint(options.dataDirectory());
     resources.register(metrics::close);
     leaderMetrics = new LeaderMetrics(metrics.getRegistry());
+    TracingConfig tracing = config.tracing();
+    tracer =
+        tracing == null
+            ? null
+            : resources
+                .register(new SpanExport(tracing, config.clusterName(), node))
+                .createTracer();
 
     transport =
         new NettyPeerTransport(
@@ -211,6 +226,7 @@ public final class BatonServer implements Closeable {
                 membershipClient,
                 new DataLossChannel(transport, membership, journal),
                 gateway,
+                requireNonNullElse(tracer, StartTracer.NONE),
                 workers,
                 metrics,
                 metrics.getRegistry()),
@@ -383,6 +399,7 @@ public final class BatonServer implements Closeable {
             readExecutor,
             minimumCommitLatency,
             leaderMetrics,
+            requireNonNullElse(tracer, TaskTracer.NONE),
             admission::getAllowance));
   }
 

@@ -63,7 +63,8 @@ abstract class DataFixtureTestBase extends ServerTestBase {
             snapshotIntervalBytes,
             base.nodes(),
             base.security(),
-            base.providers());
+            base.providers(),
+            base.tracing());
     for (String nodeName : NODE_NAMES) {
       cluster.startServer(nodeName, config);
     }

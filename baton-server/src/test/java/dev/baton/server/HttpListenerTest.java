@@ -13,6 +13,7 @@ import dev.baton.server.http.ApiBackend;
 import dev.baton.server.http.HttpApi;
 import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.shard.LocalShards;
+import dev.baton.server.tracing.StartTracer;
 import dev.baton.server.worker.WorkerEndpoint;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -97,6 +98,7 @@ class HttpListenerTest {
             /* membership= */ null,
             /* lossAcceptor= */ null,
             /* gateway= */ null,
+            StartTracer.NONE,
             workers,
             context -> {
               requestsStarted.countDown();

@@ -36,11 +36,17 @@ final class InProcessCluster implements AutoCloseable {
   private final HttpClient httpClient;
 
   InProcessCluster(Path directory, List<NodeConfig> nodes, URI providerUrl) throws Exception {
+    this(directory, nodes, providerUrl, /* extraYaml= */ "");
+  }
+
+  InProcessCluster(Path directory, List<NodeConfig> nodes, URI providerUrl, String extraYaml)
+      throws Exception {
     this.directory = directory;
     var _ =
         ClusterInitializer.initializeCluster(directory, "test", nodes, Map.of("card", providerUrl));
     Path configFile = directory.resolve(ClusterInitializer.CONFIG_FILE);
-    Files.writeString(configFile, "shard_count: " + SHARD_COUNT, StandardOpenOption.APPEND);
+    Files.writeString(
+        configFile, "shard_count: " + SHARD_COUNT + "\n" + extraYaml, StandardOpenOption.APPEND);
     config = ConfigLoader.loadConfig(configFile);
     httpClient =
         createEndpoint(nodes.getFirst().name(), "viewer").createHttpClientBuilder().build();
@@ -79,7 +85,8 @@ final class InProcessCluster implements AutoCloseable {
         null,
         Lists.transform(nodeNames, config::getNode),
         config.security(),
-        config.providers());
+        config.providers(),
+        config.tracing());
   }
 
   void startServer(String nodeName) throws IOException {

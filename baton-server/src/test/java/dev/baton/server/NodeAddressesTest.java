@@ -16,7 +16,8 @@ class NodeAddressesTest {
   void advertisesNeitherOutdatedNorMalformedAddresses() {
     var nodes = TestNodes.createNodes(1, 1, 1);
     var security = new SecurityConfig(SecurityConfig.Mode.INSECURE, null, null);
-    var config = new ClusterConfig("test", null, 1, null, null, null, nodes, security, Map.of());
+    var config =
+        new ClusterConfig("test", null, 1, null, null, null, nodes, security, Map.of(), null);
     Membership.Builder membership = InitialMembership.createProposal(nodes, 1).toBuilder();
     membership.getMembersBuilder(0).setAddress("saved.test:7100");
     membership.addMembersBuilder().setName("a3").setRegion("a").setAddress("127.0.1:7100");

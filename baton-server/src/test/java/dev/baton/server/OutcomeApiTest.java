@@ -89,7 +89,8 @@ class OutcomeApiTest extends ServerTestBase {
                     config.security().tokens().stream()
                         .filter(token -> token.provider() == null)
                         .toList()),
-                Map.of()));
+                Map.of(),
+                null));
 
     assertAll(
         () -> assertThat(sendOutcome("{\"id\": \"webhook\"}").body()).contains("\"saved\":false"),

@@ -34,6 +34,7 @@ abstract class ServerTestBase {
   @TempDir Path directory;
   private final Closer resources = Closer.create();
   final Queue<String> receivedKeys = new ConcurrentLinkedQueue<>();
+  final Queue<String> receivedTraceParents = new ConcurrentLinkedQueue<>();
   final Semaphore replyPermits = new Semaphore(0);
   volatile int replyStatusCode = 200;
   private URI providerUrl;
@@ -57,6 +58,8 @@ abstract class ServerTestBase {
     try (exchange) {
       byte[] body = exchange.getRequestBody().readAllBytes();
       receivedKeys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+      receivedTraceParents.addAll(
+          exchange.getRequestHeaders().getOrDefault("traceparent", List.of()));
       replyPermits.acquireUninterruptibly();
       exchange.getResponseHeaders().set("Content-Type", "application/json");
       exchange.sendResponseHeaders(replyStatusCode, body.length);
@@ -70,7 +73,12 @@ abstract class ServerTestBase {
   }
 
   InProcessCluster createCluster(String name, List<NodeConfig> nodes) throws Exception {
-    var cluster = new InProcessCluster(directory.resolve(name), nodes, providerUrl);
+    return createCluster(name, nodes, /* extraYaml= */ "");
+  }
+
+  InProcessCluster createCluster(String name, List<NodeConfig> nodes, String extraYaml)
+      throws Exception {
+    var cluster = new InProcessCluster(directory.resolve(name), nodes, providerUrl, extraYaml);
     resources.register(cluster::close);
     return cluster;
   }

@@ -26,7 +26,8 @@ final class InProcessWorker implements WorkerSession, AutoCloseable {
       new RuntimeSettings(
           /* cacheLimitBytes= */ 0,
           RuntimeSettings.DEFAULT.codeTimeout(),
-          /* deploymentTimeout= */ Duration.ZERO);
+          /* deploymentTimeout= */ Duration.ZERO,
+          RuntimeSettings.DEFAULT.tracerProvider());
 
   private final Queue<WorkerMessage> sentMessages = new ConcurrentLinkedQueue<>();
   private final TaskRuntime runtime;

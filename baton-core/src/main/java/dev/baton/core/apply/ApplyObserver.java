@@ -18,6 +18,9 @@ public interface ApplyObserver {
 
   default void onStateChanged(Task task) {}
 
+  /** The task had steps before the owner epoch or the term of the update that is being applied. */
+  default void onOwnerChanged(Task task) {}
+
   /** The task's execution is obsolete. It must be replayed if the task is active. */
   default void onExecutionInvalidated(Task task) {}
 

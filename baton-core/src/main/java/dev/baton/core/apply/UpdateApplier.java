@@ -102,7 +102,11 @@ final class UpdateApplier {
       refuseUpdate(task, update.parseMessage(), refusal);
       return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", refusal);
     }
-    task.setUpdateStamp(Messages.computeUpdateStamp(update.term, update.epoch));
+    long updateStamp = Messages.computeUpdateStamp(update.term, update.epoch);
+    if (updateStamp != task.getUpdateStamp() && update.firstStepIndex > 0) {
+      observer.onOwnerChanged(task);
+    }
+    task.setUpdateStamp(updateStamp);
     if (!update.getLabels().isEmpty()) {
       state.getTasks().putLabels(task, update.getLabels());
     }

@@ -11,6 +11,7 @@ import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.ProviderPolicy;
 import dev.baton.core.port.SendPermit;
+import dev.baton.core.port.TaskTracer;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.AttemptResult;
@@ -331,13 +332,25 @@ final class CallDispatcher {
         || step.getTask().getProgress().getTerminated()) {
       revokePermit(step);
     }
+    TaskTracer.AttemptSpan span =
+        context.environment().tracer().startAttempt(step, request.getMethod(), proposed.attempt());
     ProviderCall call =
         new ProviderCall(
             request,
             step.getEffectKey(),
             proposed.assignment().getEpoch(),
-            step.getTask().getTraceParent());
-    proposed.reservation().sendCall(call, permit, result -> queueResult(proposed, result));
+            span == null ? step.getTask().getTraceParent() : span.getTraceParent());
+    proposed
+        .reservation()
+        .sendCall(
+            call,
+            permit,
+            result -> {
+              if (span != null) {
+                span.end(result);
+              }
+              queueResult(proposed, result);
+            });
     // If the gateway has thrown, no result follows, so the call must not be confirmed as open.
     outbox.openCall(context.term());
   }

@@ -285,7 +285,13 @@ public final class ShardLeader implements ApplyObserver {
           .environment()
           .metrics()
           .recordTaskOutcome(task.getType(), task.getProgress().getState(), ageMillis);
+      context.environment().tracer().recordStop(task, ageMillis);
     }
+  }
+
+  @Override
+  public void onOwnerChanged(Task task) {
+    context.environment().tracer().recordTakeover(task);
   }
 
   @Override

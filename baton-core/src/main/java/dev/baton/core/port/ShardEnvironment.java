@@ -23,8 +23,9 @@ public record ShardEnvironment(
     Executor readExecutor,
     MinimumCommitLatency minimumCommitLatency,
     ShardMetrics metrics,
+    TaskTracer tracer,
     Supplier<Allowance> allowance) {
-  /** For a process that does not measure its load. */
+  /** For a process that neither measures its load nor traces. */
   public ShardEnvironment(
       MonotonicClock monotonicClock,
       InstantSource wallClock,
@@ -45,6 +46,7 @@ public record ShardEnvironment(
         readExecutor,
         minimumCommitLatency,
         metrics,
+        TaskTracer.NONE,
         () -> Allowance.UNLIMITED);
   }
 }

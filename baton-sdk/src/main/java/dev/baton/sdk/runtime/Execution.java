@@ -15,6 +15,7 @@ import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.WaitWithdrawal;
 import dev.baton.sdk.legacy.ReplayedSetOrder;
+import io.opentelemetry.api.trace.Tracer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -76,6 +77,10 @@ final class Execution {
 
   RuntimeMetrics getMetrics() {
     return activity.metrics;
+  }
+
+  Tracer getTracer() {
+    return activity.tracer;
   }
 
   ExecutionId getId() {

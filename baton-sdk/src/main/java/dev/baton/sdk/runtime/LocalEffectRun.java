@@ -140,7 +140,7 @@ final class LocalEffectRun {
     var attempt = new LocalAttempt(key, effect.getAttemptCount(), execution.getId().getEpoch());
     Object result;
     try {
-      result = scheduler.callAttempt(step.getName(), () -> request.getCode().run(attempt));
+      result = scheduler.callAttempt(step.getName(), attempt, () -> request.getCode().run(attempt));
     } catch (Throwable e) {
       execution.getMetrics().failedLocalAttemptCount.increment();
       if (suspendsOnFailure || !isExpected(e) || execution.isEnded()) {

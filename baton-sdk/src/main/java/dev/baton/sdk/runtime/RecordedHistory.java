@@ -39,6 +39,7 @@ final class RecordedHistory {
   record RecordedStep(StepDefinition definition, Step step, boolean isRequired) {}
 
   private final long startedAtMillis;
+  private final String traceParent;
   private final Set<String> startLabelKeys;
   private TaskType taskType;
   private final Map<String, RecordedStep> stepsByName = new LinkedHashMap<>();
@@ -57,6 +58,7 @@ final class RecordedHistory {
     taskType =
         TaskType.newBuilder().setName(specification.getType()).setVersion(typeVersion).build();
     startedAtMillis = events.getFirst().getTimeMillis();
+    traceParent = specification.getTraceParent();
     startLabelKeys = Set.copyOf(specification.getLabelsMap().keySet());
     input = specification.getInput();
     // By step index. An operator's outcome can precede an effect's last auxiliary step.
@@ -116,6 +118,10 @@ final class RecordedHistory {
     TaskType taken = taskType;
     taskType = TaskType.getDefaultInstance();
     return taken;
+  }
+
+  String getTraceParent() {
+    return traceParent;
   }
 
   long getStartedAtMillis() {

@@ -1,5 +1,6 @@
 package dev.baton.sdk.runtime;
 
+import io.opentelemetry.api.trace.Tracer;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -22,9 +23,14 @@ final class RuntimeActivity {
   final AtomicLong retainedBytes = new AtomicLong();
   final RuntimeMetrics metrics = new RuntimeMetrics();
   final IsolationQueue isolationQueue = new IsolationQueue();
+  final Tracer tracer;
 
   private final EstimateCorrection correction =
       new EstimateCorrection(Runtime.getRuntime().maxMemory());
+
+  RuntimeActivity(Tracer tracer) {
+    this.tracer = tracer;
+  }
 
   /** Returns the corrected estimate of the heap that all executions retain. */
   long estimateCacheBytes() {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.Messages;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
+import dev.baton.sdk.LocalAttempt;
 import dev.baton.sdk.StepRequest;
 import dev.baton.sdk.legacy.ReplayedSetOrder;
 import java.util.ArrayDeque;
@@ -61,10 +62,14 @@ final class StepScheduler {
   }
 
   /** As {@link #callLocalCode}, for an attempt that has its permit. */
-  @Nullable Object callAttempt(String stepName, Callable<?> code) throws Exception {
+  @Nullable Object callAttempt(String stepName, LocalAttempt attempt, Callable<?> code)
+      throws Exception {
+    var tracer =
+        new LocalStepTracer(
+            execution.getTracer(), execution.getId().getTaskId(), history.getTraceParent());
     isRunningAttempt = true;
     try {
-      return callLocalCode(stepName, code);
+      return tracer.traceAttempt(stepName, attempt, () -> callLocalCode(stepName, code));
     } finally {
       isRunningAttempt = false;
     }

@@ -2,6 +2,7 @@ package dev.baton.sdk.runtime;
 
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Hello;
+import dev.baton.protocol.TraceAttributes;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.protocol.json.StringCache;
 import dev.baton.sdk.WorkerMetric;
@@ -17,7 +18,7 @@ public final class TaskRuntime implements AutoCloseable {
   private final TaskRegistry registry;
   private final InstantSource clock;
   private final long startedAtMillis;
-  private final RuntimeActivity activity = new RuntimeActivity();
+  private final RuntimeActivity activity;
   private final StringCache inputStrings = new StringCache();
   private final CarrierLimit carrierLimit;
   private final ExecutionCache cache;
@@ -38,6 +39,7 @@ public final class TaskRuntime implements AutoCloseable {
     this.registry = registry;
     this.clock = clock;
     startedAtMillis = clock.millis();
+    activity = new RuntimeActivity(settings.tracerProvider().get(TraceAttributes.SCOPE_NAME));
     cache = new ExecutionCache(activity, settings.cacheLimitBytes());
     watchdog = new CodeWatchdog(activity, settings.codeTimeout());
   }

@@ -94,7 +94,10 @@ abstract class RuntimeFixture {
             TaskRegistry.EMPTY.withTaskType("test", 1, String.class, code),
             InstantSource.system(),
             new RuntimeSettings(
-                cacheLimitBytes, CodeWatchdog.TICK_INTERVAL.multipliedBy(10), Duration.ofHours(1)));
+                cacheLimitBytes,
+                CodeWatchdog.TICK_INTERVAL.multipliedBy(10),
+                Duration.ofHours(1),
+                RuntimeSettings.DEFAULT.tracerProvider()));
     session = runtime.openSession(sentMessages::add);
   }
 

@@ -91,6 +91,9 @@ final class BindingErrors {
     if (type == Integer.class || type == Long.class) {
       return "an integer";
     }
+    if (type == Double.class) {
+      return "a number";
+    }
     return type == URI.class ? "a URL" : "a single value";
   }
 

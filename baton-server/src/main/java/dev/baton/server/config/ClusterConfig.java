@@ -31,7 +31,8 @@ public record ClusterConfig(
     Long snapshotIntervalBytes,
     List<NodeConfig> nodes,
     SecurityConfig security,
-    Map<String, ProviderConfig> providers) {
+    Map<String, ProviderConfig> providers,
+    @Nullable TracingConfig tracing) {
 
   private static final int MAX_SHARD_COUNT = 1024;
 

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +31,18 @@ public final class ConfigWatcher {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Map<String, Function<ClusterConfig, Object>> RESTART_KEYS =
       Map.of(
-          "shard_count", ClusterConfig::shardCount,
-          "retention", ClusterConfig::retention,
-          "id_retention", ClusterConfig::idRetention,
-          "snapshot_interval_bytes", ClusterConfig::snapshotIntervalBytes,
-          "nodes", ClusterConfig::nodes);
+          "shard_count",
+          ClusterConfig::shardCount,
+          "retention",
+          ClusterConfig::retention,
+          "id_retention",
+          ClusterConfig::idRetention,
+          "snapshot_interval_bytes",
+          ClusterConfig::snapshotIntervalBytes,
+          "nodes",
+          ClusterConfig::nodes,
+          "tracing",
+          config -> Optional.ofNullable(config.tracing()));
 
   private final Path file;
   private final String nodeName;

@@ -6,6 +6,7 @@ import dev.baton.server.cluster.ClusterMonitor;
 import dev.baton.server.cluster.LossAcceptor;
 import dev.baton.server.membership.MembershipUpdater;
 import dev.baton.server.routing.ShardRouter;
+import dev.baton.server.tracing.StartTracer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
@@ -22,6 +23,7 @@ public record ApiBackend(
     MembershipUpdater membership,
     LossAcceptor lossAcceptor,
     EffectGateway gateway,
+    StartTracer startTracer,
     Handler<RoutingContext> workerHandler,
     Handler<RoutingContext> metricsHandler,
     MeterRegistry meterRegistry) {}

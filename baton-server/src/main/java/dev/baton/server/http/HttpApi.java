@@ -82,7 +82,8 @@ public final class HttpApi {
             pipeline,
             reads,
             ReadEndpoints.createEndpoints(redactedShards, waits, () -> providerNames));
-    routes.addTaskRoutes(new TaskCommandEndpoints(shards, backend.gateway()));
+    routes.addTaskRoutes(
+        new TaskCommandEndpoints(shards, backend.gateway(), backend.startTracer()));
     routes.addBulkRoutes(new BulkTaskEndpoints(shards));
     routes.addEffectRoutes(reads.effects(), new ResendEndpoints(shards));
     routes.addProviderRoutes(reads.providers());

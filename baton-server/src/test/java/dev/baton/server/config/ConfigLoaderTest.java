@@ -106,6 +106,22 @@ class ConfigLoaderTest {
         .hasMessageContaining("cluster.yaml" + expectedMessage);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {sample_ratio: 1} | tracing: endpoint must be a URL with a path
+          {endpoint: "collector:4318"} | tracing: endpoint must be a URL with a path
+          {endpoint: "http://collector:4318"} | tracing: endpoint must be a URL with a path
+          {endpoint: "http://c/v1/traces", sample_ratio: 5} | tracing: sample_ratio=5.0 must be from 0 to 1
+          {endpoint: "http://c/v1/traces", sample_ratio: 5%} | tracing.sample_ratio: expected a number
+          """)
+  void namesTheErrorOfATracingSetting(String settings, String expectedMessage) {
+    assertThatThrownBy(() -> loadConfig(CONFIG + "tracing: " + settings))
+        .hasMessageContaining("cluster.yaml:17: " + expectedMessage);
+  }
+
   private ClusterConfig loadConfig(String text) throws IOException {
     Path file = Files.writeString(directory.resolve("cluster.yaml"), text);
     return ConfigLoader.loadConfig(file, Map.of("CARD_API_KEY", "$1\"}, x: ${y}"));

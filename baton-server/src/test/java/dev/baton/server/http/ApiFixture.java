@@ -18,6 +18,7 @@ import dev.baton.server.routing.ShardRouter;
 import dev.baton.server.security.ClusterInitializer;
 import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.security.TestCredentials;
+import dev.baton.server.tracing.StartTracer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.vertx.core.Vertx;
@@ -76,6 +77,7 @@ final class ApiFixture implements AutoCloseable {
                     .thenApply(changed -> savedMembership.updateAndGet(_ -> changed)),
             () -> CompletableFuture.completedFuture(cluster.lostShards),
             cluster,
+            StartTracer.NONE,
             context -> context.request().toWebSocket(),
             context -> context.end("metrics"),
             meterRegistry);

@@ -24,6 +24,7 @@ import dev.baton.server.http.exchange.ApiResponse;
 import dev.baton.server.http.exchange.ErrorCode;
 import dev.baton.server.http.exchange.JsonBody;
 import dev.baton.server.http.exchange.JsonPayload;
+import dev.baton.server.tracing.StartTracer;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +40,10 @@ public final class TaskCommandEndpoints {
 
   private final ShardClient shards;
   private final StartRequestParser startParser;
+  private final StartTracer startTracer;
 
-  public TaskCommandEndpoints(ShardClient shards, EffectGateway gateway) {
+  public TaskCommandEndpoints(ShardClient shards, EffectGateway gateway, StartTracer startTracer) {
+    this.startTracer = startTracer;
     this.shards = shards;
     this.startParser = new StartRequestParser(gateway);
   }
@@ -74,8 +77,10 @@ public final class TaskCommandEndpoints {
                           ? refusal
                           : failure));
     }
-    return shards.submitCommand(
-        start.command().getTaskId(), Command.newBuilder().setStartTask(start.command()));
+    return startTracer.traceStart(
+        start.command(),
+        command ->
+            shards.submitCommand(command.getTaskId(), Command.newBuilder().setStartTask(command)));
   }
 
   /** The start is saved, so a failed read of the task's labels only makes labels_saved null. */
