@@ -35,6 +35,7 @@ public final class RateShare {
   private final MonotonicClock clock;
   private final BiConsumer<RateShareRequest, Consumer<RateShareGrant>> coordinators;
   private final ShareLease[] leases = new ShareLease[COORDINATOR_COUNT];
+  private final ArrivalEstimator arrivalEstimator;
   // The task ID of each ticket that has not been sent.
   private final Multiset<String> waitingTaskIds = HashMultiset.create();
   private int maxPerSecond;
@@ -50,10 +51,11 @@ public final class RateShare {
     this.clock = clock;
     this.coordinators = coordinators;
     backlogDeadlineNanos = clock.getNanos();
+    arrivalEstimator = new ArrivalEstimator(backlogDeadlineNanos);
     Arrays.setAll(leases, _ -> new ShareLease(backlogDeadlineNanos));
   }
 
-  private record SentRequest(ShareLease lease, SendWindow.Entry entry) {}
+  private record SentRequest(ShareLease lease, SendWindow.Entry entry, long sequence) {}
 
   /** One request, which counts as demand until it is sent and then as part of a window. */
   public final class Ticket {
@@ -77,7 +79,8 @@ public final class RateShare {
         }
         SendPermit.Decision decision = permit.tryConsume();
         if (decision == SendPermit.Decision.SEND) {
-          sent = new SentRequest(lease, lease.recordSend(nowNanos));
+          SendWindow.Entry entry = lease.recordSend(nowNanos);
+          sent = new SentRequest(lease, entry, arrivalEstimator.addRequest(entry));
           waitingTaskIds.remove(taskId);
         }
         return decision;
@@ -90,17 +93,14 @@ public final class RateShare {
      */
     public boolean awaitArrival() {
       synchronized (RateShare.this) {
-        return requireNonNull(sent).lease().window.awaitArrival(sent.entry());
+        return requireNonNull(sent).entry().awaitConnectionConfirmation();
       }
     }
 
     /** The provider has read the request, as a message with this minimum round trip has shown. */
     public void confirmArrival(long roundTripNanos) {
       synchronized (RateShare.this) {
-        requireNonNull(sent)
-            .lease()
-            .window
-            .confirmArrival(sent.entry(), clock.getNanos() - roundTripNanos);
+        requireNonNull(sent).entry().confirmArrival(clock.getNanos() - roundTripNanos);
       }
     }
 
@@ -116,9 +116,9 @@ public final class RateShare {
         if (sent == null) {
           waitingTaskIds.remove(taskId);
         } else {
-          sent.lease()
-              .window
-              .recordReply(sent.entry(), clock.getNanos(), Math.max(1, sent.lease().maxPerSecond));
+          long nowNanos = clock.getNanos();
+          sent.entry().recordReply(nowNanos, Math.max(1, sent.lease().maxPerSecond));
+          arrivalEstimator.recordReply(sent.entry(), sent.sequence(), nowNanos, maxPerSecond);
         }
       }
     }

@@ -2,7 +2,6 @@ package dev.baton.gateway.limit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.testsupport.ExpectedFailure;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -107,7 +106,6 @@ class ClusterRateLimitTest {
   }
 
   @Test
-  @ExpectedFailure("K53")
   void holdsLimitAtSlowHttp1ProviderThatPauses() {
     assertLimitAtSlowProviderThatPauses(/* isHttp2= */ false);
   }
@@ -131,7 +129,6 @@ class ClusterRateLimitTest {
   }
 
   @Test
-  @ExpectedFailure("T-mixed-latency-rate")
   void givesBacklogNinetyPercentIfEveryFourthHttp1ReplyIsSlow() {
     assertNinetyPercentIfEveryFourthReplyIsSlow(/* isHttp2= */ false);
   }
