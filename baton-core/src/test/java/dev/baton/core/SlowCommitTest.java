@@ -8,9 +8,10 @@ import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.SendPermit.Decision;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ResultCode;
-import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowCommitTest extends ShardFixture {
   private static final Duration COMMIT_LATENCY = Duration.ofSeconds(2);
@@ -20,12 +21,24 @@ class SlowCommitTest extends ShardFixture {
     assertThat(startEffectWithSlowCommits().tryConsume()).isEqualTo(Decision.SEND);
   }
 
-  @Test
-  @ExpectedFailure("K50")
-  void sendsCallsWhileEveryCommitIsSlowerThanTheMaximumLease() {
-    SendPermit permit = startEffectWithCommitLatency(Duration.ofSeconds(9));
+  @ParameterizedTest
+  @ValueSource(ints = {9, 25, 55})
+  void sendsCallsWhileEveryCommitTakesUpToAMinute(int latencySeconds) {
+    SendPermit permit = startEffectWithCommitLatency(Duration.ofSeconds(latencySeconds));
 
     assertThat(permit.tryConsume()).isEqualTo(Decision.SEND);
+  }
+
+  @Test
+  void newLeaderWaitsForALeaseOfManySeconds() {
+    startEffectWithCommitLatency(Duration.ofSeconds(20));
+    takeOver();
+    Command.Builder resolution = buildResolution(OUTCOME_DECLINED);
+
+    runFor(Duration.ofSeconds(23));
+    assertThat(executeCommand(resolution)).isEqualTo(ResultCode.RESULT_CODE_NOT_LEADER);
+    runFor(Duration.ofSeconds(4));
+    assertThat(executeCommand(resolution)).isEqualTo(ResultCode.RESULT_CODE_OK);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.baton.core.leader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.core.port.Election;
 import dev.baton.protocol.ShardRecordOrBuilder;
@@ -19,8 +20,13 @@ public final class SendLease {
   /** The wait for it ends before an election does, and so does not lengthen a takeover. */
   private static final long BASE_DURATION_NANOS = MILLISECONDS.toNanos(400);
 
-  /** Bounds the delay of a takeover from an overloaded leader. */
-  private static final int MAX_EXTENSION_MILLIS = 7_600;
+  /**
+   * Bounds the margin by which a lease exceeds the commit latency, since a takeover waits for it.
+   */
+  private static final long MAX_MARGIN_NANOS = SECONDS.toNanos(4);
+
+  /** A call needs two commits, so slower ones would exceed the two minutes of P6 in any case. */
+  private static final int MAX_EXTENSION_MILLIS = 60_000;
 
   private final int inheritedExtensionMillis;
   private final long earlierLeasesDeadlineNanos;
@@ -61,7 +67,10 @@ public final class SendLease {
    * only the last entry's lease, so each must outlast all earlier ones, of former leaders too.
    */
   int selectExtensionMillis(long nowNanos) {
-    long requiredNanos = Math.max(2 * commitLatencyNanos, proposedDeadlineNanos - nowNanos);
+    long requiredNanos =
+        Math.max(
+            commitLatencyNanos + Math.min(commitLatencyNanos, MAX_MARGIN_NANOS),
+            proposedDeadlineNanos - nowNanos);
     int extensionMillis =
         Math.clamp(
             Math.ceilDiv(requiredNanos - BASE_DURATION_NANOS, MILLISECONDS.toNanos(1)),
