@@ -32,7 +32,7 @@ compile-benchmarks:
 		-sourcepath baton-testkit/src/main/java -d target/benchmarks {} +
 
 install-sdk:
-	bin/maven --quiet --activate-profiles documentation --projects baton-testkit --also-make -Dmaven.test.skip install
+	bin/maven --quiet --activate-profiles documentation --projects baton-testkit,baton-spring-boot-starter --also-make -Dmaven.test.skip install
 
 format:
 	bin/maven --quiet spotless:apply

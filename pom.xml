@@ -28,6 +28,7 @@
     <module>baton-server</module>
     <module>baton-sdk</module>
     <module>baton-testkit</module>
+    <module>baton-spring-boot-starter</module>
     <module>baton-simulation</module>
     <module>baton-harness</module>
     <module>baton-cli</module>
@@ -38,6 +39,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <awaitility.version>4.4.0</awaitility.version>
     <jqwik.version>1.9.3</jqwik.version>
+    <micrometer.version>1.18.0</micrometer.version>
     <protobuf.version>3.25.9</protobuf.version>
     <vertx.version>5.2.3</vertx.version>
   </properties>
@@ -175,7 +177,7 @@
       <dependency>
         <groupId>io.micrometer</groupId>
         <artifactId>micrometer-registry-prometheus</artifactId>
-        <version>1.18.0</version>
+        <version>${micrometer.version}</version>
       </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>
