@@ -153,6 +153,23 @@ class ClientCommandsTest {
   }
 
   @Test
+  void updateRepeatsAPendingRequestAndPrintsTheAnswer() {
+    addReply(202, "{'state':'pending'}");
+    addReply(200, "{'state':'completed','result':{'price':19.90}}");
+    addReply(202, "{'state':'pending'}");
+
+    Result result = runClient("task update trip change --update-id u1 --value 3");
+
+    assertThat(result).isEqualTo(new Result(0, "{\"price\":19.90}\n", ""));
+    assertThat(requests)
+        .hasSize(2)
+        .allMatch(
+            request -> request.matches("PUT /v1/tasks/trip/updates/change/u1\\?wait=\\d+ms 3"));
+    assertThat(runClient("task update trip change --update-id u2 --wait 0s").exitCode())
+        .isEqualTo(6);
+  }
+
+  @Test
   void refusesAnIdThatTheLocaleCouldNotDecode() {
     assertThat(runClient("task start trip-\uFFFD").errors()).contains("LC_ALL");
     assertThat(requests).isEmpty();

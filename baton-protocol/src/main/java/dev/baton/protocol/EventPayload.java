@@ -46,17 +46,21 @@ public record EventPayload(int offset, int length) {
       new FieldTree(
           Map.of(
               HistoryEvent.STARTED_FIELD_NUMBER,
-                  nestField(TaskSpecification.INPUT_FIELD_NUMBER, PAYLOAD),
+              nestField(TaskSpecification.INPUT_FIELD_NUMBER, PAYLOAD),
               HistoryEvent.STEP_SCHEDULED_FIELD_NUMBER,
-                  nestField(StepScheduled.DEFINITION_FIELD_NUMBER, DEFINITION),
+              nestField(StepScheduled.DEFINITION_FIELD_NUMBER, DEFINITION),
               HistoryEvent.STEP_COMPLETED_FIELD_NUMBER,
-                  nestField(StepCompleted.RESULT_FIELD_NUMBER, RESULT),
+              nestField(StepCompleted.RESULT_FIELD_NUMBER, RESULT),
               HistoryEvent.EFFECT_PROGRESSED_FIELD_NUMBER,
-                  nestField(EffectProgressed.RESPONSE_FIELD_NUMBER, RESPONSE),
+              nestField(EffectProgressed.RESPONSE_FIELD_NUMBER, RESPONSE),
+              HistoryEvent.UPDATE_ANSWERED_FIELD_NUMBER,
+              nestField(
+                  UpdateAnswered.REPLY_FIELD_NUMBER,
+                  nestField(UpdateReply.VALUE_FIELD_NUMBER, PAYLOAD)),
               HistoryEvent.STATE_CHANGED_FIELD_NUMBER,
-                  nestField(StateChanged.RESULT_FIELD_NUMBER, PAYLOAD),
+              nestField(StateChanged.RESULT_FIELD_NUMBER, PAYLOAD),
               HistoryEvent.EFFECT_CONFLICTED_FIELD_NUMBER,
-                  nestField(EffectConflicted.RESPONSE_FIELD_NUMBER, RESPONSE)));
+              nestField(EffectConflicted.RESPONSE_FIELD_NUMBER, RESPONSE)));
 
   /**
    * Returns an empty range if the remaining bytes of {@code event} have no payload, or are

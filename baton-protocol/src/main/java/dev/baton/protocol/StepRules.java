@@ -41,6 +41,11 @@ public final class StepRules {
         .build();
   }
 
+  /** Returns whether a step of {@code kind} waits for a signal or a client's update. */
+  public static boolean consumesSignal(StepKind kind) {
+    return kind == StepKind.STEP_KIND_SIGNAL || kind == StepKind.STEP_KIND_UPDATE;
+  }
+
   /** Returns the kind that users see, for whom a local effect is a local step. */
   public static StepKind getPublicKind(StepDefinition definition) {
     return definition.getLocal() ? StepKind.STEP_KIND_LOCAL : definition.getKind();
@@ -75,6 +80,8 @@ public final class StepRules {
     return update.getStepsCount() == 0
         && update.getLabelsCount() == 0
         && update.getWithdrawnWaitsCount() == 0
+        && update.getUpdateAnswersCount() == 0
+        && update.getClosedUpdateNamesCount() == 0
         && !update.hasStateChange()
         && !update.hasLocalReport();
   }

@@ -108,6 +108,38 @@ public final class BatonClient implements AutoCloseable {
   }
 
   /**
+   * Sends an update to the task, and returns the task's answer. A repeat with the same {@code
+   * updateId} and value gets the same answer.
+   *
+   * @throws UpdateRejectedException if the task has rejected the update, or ended without an answer
+   * @throws TimeoutException if the update is saved, and has no answer after {@code timeout}
+   */
+  public <T> T updateTask(
+      String taskId,
+      String updateName,
+      String updateId,
+      Object value,
+      Class<T> resultType,
+      Duration timeout)
+      throws InterruptedException, TimeoutException {
+    String path = PathTemplate.expandPath("/updates/{name}/{id}", List.of(updateName, updateId));
+    HttpResponse<byte[]> reply;
+    try {
+      reply =
+          httpClient.sendUpdate(
+              createTaskPath(taskId) + path, Payloads.encodeValue(value), timeout);
+    } catch (BatonException e) {
+      throw e.getCode().equals("UPDATE_REJECTED") ? new UpdateRejectedException(e.getDetail()) : e;
+    }
+    if (reply.statusCode() == HttpURLConnection.HTTP_ACCEPTED) {
+      throw new TimeoutException(
+          "Update \"%s\" of task \"%s\" is still pending after %s"
+              .formatted(updateId, taskId, timeout));
+    }
+    return Payloads.decodeValue(TaskResults.extractResult(reply.body()), resultType);
+  }
+
+  /**
    * Returns once the request is saved. The task then runs its compensations, unless no step is left
    * to stop.
    */

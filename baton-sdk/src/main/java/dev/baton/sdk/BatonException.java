@@ -15,10 +15,12 @@ public final class BatonException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final String code;
+  private final String detail;
 
   BatonException(String code, String detail, @Nullable Throwable cause) {
     super(code + ": " + detail, cause);
     this.code = code;
+    this.detail = detail;
   }
 
   static BatonException parseProblem(HttpResponse<byte[]> response) {
@@ -31,6 +33,10 @@ public final class BatonException extends RuntimeException {
       return new BatonException(
           defaultCode, "The reply of " + response.uri() + " is not a problem document", e);
     }
+  }
+
+  String getDetail() {
+    return detail;
   }
 
   /** Returns the API's error code, such as {@code TASK_ID_CONFLICT}, or {@link #UNAVAILABLE}. */

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,12 @@ public final class FailoverHttpClient implements AutoCloseable {
   private static final long MAX_WAIT_MILLIS = 30_000;
   private static final long MIN_POLL_INTERVAL_MILLIS = 20;
   private static final long MAX_POLL_INTERVAL_MILLIS = 1_000;
+
+  private static final long FIRST_UPDATE_WAIT_MILLIS = 1_000;
+
+  private interface WaitRequest<T> {
+    T sendRequest(long waitMillis) throws InterruptedException;
+  }
 
   private final ClusterEndpoint endpoint;
   private final Duration retryTimeout;
@@ -113,16 +120,55 @@ public final class FailoverHttpClient implements AutoCloseable {
    * nor compensating, or at the timeout. While no server holds the request, it polls.
    */
   public TaskStatus awaitStop(String taskPath, Duration timeout) throws InterruptedException {
+    return repeatWait(
+        timeout,
+        waitMillis -> fetchStatus(taskPath + "?include_payloads=false", waitMillis),
+        status -> ACTIVE_STATES.contains(status.state()));
+  }
+
+  /**
+   * Sends an update, and returns the 200 reply with the task's answer, or a 202 reply at the
+   * timeout. The first request is hedged, and most tasks answer within it.
+   */
+  public HttpResponse<byte[]> sendUpdate(String path, ByteString value, Duration timeout)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    long firstWaitMillis = Math.clamp(MILLISECONDS.convert(timeout), 0, FIRST_UPDATE_WAIT_MILLIS);
+    HttpResponse<byte[]> response =
+        sendRequest("PUT", path + "?wait=" + firstWaitMillis + "ms", value);
+    Duration remaining = timeout.minusNanos(System.nanoTime() - startNanos);
+    return isPending(response) && remaining.isPositive()
+        ? repeatWait(
+            remaining,
+            waitMillis -> repeatUpdate(path, value, waitMillis),
+            FailoverHttpClient::isPending)
+        : response;
+  }
+
+  private static boolean isPending(HttpResponse<?> response) {
+    return response.statusCode() == HttpURLConnection.HTTP_ACCEPTED;
+  }
+
+  private HttpResponse<byte[]> repeatUpdate(String path, ByteString value, long waitMillis)
+      throws InterruptedException {
+    HttpResponse<byte[]> response = trySendWait(path + "?", value, waitMillis);
+    return response != null && response.statusCode() / 100 == 2
+        ? response
+        : sendRequest("PUT", path + "?wait=0s", value);
+  }
+
+  private static <T> T repeatWait(Duration timeout, WaitRequest<T> request, Predicate<T> isPending)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
     LongSupplier elapsedMillis = () -> NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     long timeoutMillis = MILLISECONDS.convert(timeout);
     while (true) {
       long sentAtMillis = elapsedMillis.getAsLong();
       long waitMillis = Math.min(timeoutMillis - sentAtMillis, MAX_WAIT_MILLIS);
-      TaskStatus status = fetchStatus(taskPath + "?include_payloads=false", waitMillis);
+      T reply = request.sendRequest(waitMillis);
       long nowMillis = elapsedMillis.getAsLong();
-      if (!ACTIVE_STATES.contains(status.state()) || nowMillis >= timeoutMillis) {
-        return status;
+      if (!isPending.test(reply) || nowMillis >= timeoutMillis) {
+        return reply;
       }
       long intervalMillis =
           Math.clamp(nowMillis / 10, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
@@ -150,7 +196,7 @@ public final class FailoverHttpClient implements AutoCloseable {
   }
 
   private TaskStatus fetchStatus(String path, long waitMillis) throws InterruptedException {
-    HttpResponse<byte[]> response = trySendWait(path, waitMillis);
+    HttpResponse<byte[]> response = trySendWait(path + "&", ByteString.EMPTY, waitMillis);
     if (response == null || response.statusCode() != HttpURLConnection.HTTP_OK) {
       response = sendQueuedRead(path);
     }
@@ -158,8 +204,11 @@ public final class FailoverHttpClient implements AutoCloseable {
         UnsafeByteOperations.unsafeWrap(response.body()), TaskStatus.class);
   }
 
-  /** Returns the reply of the first server that is available, or null. */
-  private @Nullable HttpResponse<byte[]> trySendWait(String path, long waitMillis)
+  /**
+   * Returns the reply of the first server that is available, or null. {@code path} ends with ? or
+   * &.
+   */
+  private @Nullable HttpResponse<byte[]> trySendWait(String path, ByteString body, long waitMillis)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     int preferredIndex = findPreferredServer(path);
@@ -172,7 +221,8 @@ public final class FailoverHttpClient implements AutoCloseable {
           longPolls
               .get(serverIndex)
               .trySendRequest(
-                  path + "&wait=" + remainingMillis + "ms",
+                  path + "wait=" + remainingMillis + "ms",
+                  body,
                   FailoverRequest.FAILOVER_DELAY.plusMillis(remainingMillis));
       if (response != null && response.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE) {
         recordHint(response, preferredIndex);

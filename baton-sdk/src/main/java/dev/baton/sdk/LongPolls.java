@@ -2,6 +2,7 @@ package dev.baton.sdk;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.ByteString;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -54,8 +55,11 @@ final class LongPolls implements AutoCloseable {
     groups.add(new Group(sharedClient));
   }
 
-  /** Makes one attempt, and returns null after any failure or once the server is not ready. */
-  @Nullable HttpResponse<byte[]> trySendRequest(String path, Duration timeout)
+  /**
+   * Makes one attempt, a PUT if there is a {@code body}. Returns null after any failure or once the
+   * server is not ready.
+   */
+  @Nullable HttpResponse<byte[]> trySendRequest(String path, ByteString body, Duration timeout)
       throws InterruptedException {
     Group group;
     CompletableFuture<Boolean> isConnected;
@@ -65,7 +69,11 @@ final class LongPolls implements AutoCloseable {
           ++group.requestCount == 1 ? CompletableFuture.completedFuture(true) : getCheck(group);
     }
     try {
-      return isConnected.get() ? awaitResponse(group, path, timeout) : null;
+      HttpRequest.Builder request = startRequest(path, timeout);
+      if (!body.isEmpty()) {
+        request.PUT(HttpRequest.BodyPublishers.ofByteArray(body.toByteArray()));
+      }
+      return isConnected.get() ? awaitResponse(group, request.build(), timeout) : null;
     } catch (ExecutionException e) {
       return null;
     } finally {
@@ -78,12 +86,12 @@ final class LongPolls implements AutoCloseable {
     groups.forEach(group -> group.httpClient.shutdownNow());
   }
 
-  private @Nullable HttpResponse<byte[]> awaitResponse(Group group, String path, Duration timeout)
+  private @Nullable HttpResponse<byte[]> awaitResponse(
+      Group group, HttpRequest request, Duration timeout)
       throws InterruptedException, ExecutionException {
     long startNanos = System.nanoTime();
     CompletableFuture<HttpResponse<byte[]>> response =
-        group.httpClient.sendAsync(
-            buildRequest(path, timeout), HttpResponse.BodyHandlers.ofByteArray());
+        group.httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     try {
       while (System.nanoTime() - startNanos < timeout.toNanos()) {
         try {
@@ -125,7 +133,8 @@ final class LongPolls implements AutoCloseable {
           group
               .httpClient
               .sendAsync(
-                  buildRequest("/readyz", CHECK_INTERVAL), HttpResponse.BodyHandlers.discarding())
+                  startRequest("/readyz", CHECK_INTERVAL).build(),
+                  HttpResponse.BodyHandlers.discarding())
               .thenApply(response -> response.statusCode() == HttpURLConnection.HTTP_OK)
               .completeOnTimeout(false, CHECK_INTERVAL.toNanos(), NANOSECONDS)
               .exceptionally(failure -> false);
@@ -133,7 +142,7 @@ final class LongPolls implements AutoCloseable {
     return group.check;
   }
 
-  private HttpRequest buildRequest(String path, Duration timeout) {
+  private HttpRequest.Builder startRequest(String path, Duration timeout) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(serverUrl + path))
             .version(
@@ -142,6 +151,6 @@ final class LongPolls implements AutoCloseable {
                     : HttpClient.Version.HTTP_1_1)
             .timeout(timeout);
     endpoint.getHeaders().forEach(request::header);
-    return request.build();
+    return request;
   }
 }

@@ -160,6 +160,30 @@ public interface TaskContext {
   <T> StepFuture<T> startSignalWait(
       String stepName, String signalName, Class<T> valueType, @Nullable Duration timeout);
 
+  /**
+   * Receives the next update of this name, whose client waits for its answer. An update whose value
+   * does not map to {@code valueType} is rejected, and the wait continues. The steps are named as
+   * in {@link #awaitSignal}.
+   */
+  default <T> Update<T> awaitUpdate(String updateName, Class<T> valueType) {
+    return awaitUpdate(updateName, valueType, null);
+  }
+
+  /**
+   * As {@link #awaitUpdate(String, Class)}.
+   *
+   * @throws StepTimeoutException if none arrives within {@code timeout}
+   */
+  <T> Update<T> awaitUpdate(String updateName, Class<T> valueType, @Nullable Duration timeout);
+
+  /**
+   * Starts a wait for an update. After it has lost {@link #awaitAny} or timed out, updates of its
+   * name are rejected from when the task waits only for sleeps, signals or other updates, until the
+   * code waits for that name again.
+   */
+  <T> StepFuture<Update<T>> startUpdateWait(
+      String stepName, String updateName, Class<T> valueType, @Nullable Duration timeout);
+
   /** Waits until all steps have completed, then throws the failure of the first that has one. */
   void awaitAll(List<? extends StepFuture<?>> futures);
 

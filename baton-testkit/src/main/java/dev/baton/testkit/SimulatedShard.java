@@ -2,6 +2,7 @@ package dev.baton.testkit;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.baton.core.Shard;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.MinimumCommitLatency;
@@ -105,11 +106,13 @@ final class SimulatedShard implements AutoCloseable {
   }
 
   /** Applies {@code command} and all that follows from it without the passage of time. */
-  void executeCommand(Command.Builder command) {
+  @CanIgnoreReturnValue
+  CommandResult executeCommand(Command.Builder command) {
     var future = new CompletableFuture<CommandResult>();
     shard.submitCommand(command.build(), future::complete);
     runUntilQuiescent();
     checkResultCode(future.resultNow().getCode(), future.resultNow().getMessage());
+    return future.resultNow();
   }
 
   /** For an action of the clock. A rejection is ignored, as a provider ignores it. */
@@ -117,13 +120,20 @@ final class SimulatedShard implements AutoCloseable {
     shard.submitCommand(command.build(), result -> {});
   }
 
+  long getLastIndex() {
+    return lastIndex;
+  }
+
   TaskSnapshot getTask(String taskId) {
+    return executeQuery(Query.newBuilder().setGetTask(GetTask.newBuilder().setTaskId(taskId)))
+        .getTask();
+  }
+
+  QueryResult executeQuery(Query.Builder query) {
     var future = new CompletableFuture<QueryResult>();
-    shard.submitQuery(
-        Query.newBuilder().setGetTask(GetTask.newBuilder().setTaskId(taskId)).build(),
-        future::complete);
+    shard.submitQuery(query.build(), future::complete);
     checkResultCode(future.resultNow().getCode(), future.resultNow().getMessage());
-    return future.resultNow().getTask();
+    return future.resultNow();
   }
 
   /**

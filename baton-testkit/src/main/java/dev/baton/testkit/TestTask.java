@@ -1,6 +1,8 @@
 package dev.baton.testkit;
 
+import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import dev.baton.core.query.SkipPlanner;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CancelTask;
@@ -18,6 +20,7 @@ import dev.baton.protocol.SignalReceived;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepId;
+import dev.baton.protocol.StepRules;
 import dev.baton.protocol.StepScheduled;
 import dev.baton.protocol.StepState;
 import dev.baton.protocol.TaskSnapshot;
@@ -44,15 +47,41 @@ public final class TestTask {
 
   /** Appends a signal to the task's queue of this name. */
   public void sendSignal(String signalName, Object value) {
-    String signalId = Integer.toString(shard.getTask(taskId).getEventsCount());
+
     shard.executeCommand(
         Command.newBuilder()
             .setSignalTask(
                 SignalTask.newBuilder()
                     .setTaskId(taskId)
                     .setName(signalName)
-                    .setSignalId(signalId)
+                    .setSignalId(generateMessageId())
                     .setValue(Payloads.encodeValue(value))));
+  }
+
+  /** Sends an update with a new ID, and runs the task until it waits again. */
+  public TestUpdate sendUpdate(String updateName, Object value) {
+    return sendUpdate(updateName, generateMessageId(), value);
+  }
+
+  /** A repeat with the same {@code updateId} and value gets the same answer. */
+  public TestUpdate sendUpdate(String updateName, String updateId, Object value) {
+    StepRules.checkName(updateId);
+    ByteString json = Payloads.encodeValue(value);
+    return new TestUpdate(
+        shard,
+        SignalTask.newBuilder()
+            .setTaskId(taskId)
+            .setIsUpdate(true)
+            .setName(updateName)
+            .setSignalId(updateId)
+            .setValue(json)
+            .setDigest(
+                ByteString.copyFrom(Hashing.sha256().hashBytes(json.toByteArray()).asBytes()))
+            .build());
+  }
+
+  private String generateMessageId() {
+    return "test-" + shard.getLastIndex();
   }
 
   public void cancel() {

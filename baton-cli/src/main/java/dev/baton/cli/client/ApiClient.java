@@ -16,6 +16,7 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 
@@ -41,6 +42,12 @@ final class ApiClient implements AutoCloseable {
   /** Returns once the task at {@code path} is neither running nor compensating. */
   void awaitStop(ApiPath path) throws InterruptedException {
     transport.awaitStop(path.encoded(), ChronoUnit.FOREVER.getDuration());
+  }
+
+  /** Returns the task's answer, or the state {@code pending} after {@code timeout}. */
+  JsonNode sendUpdate(ApiPath path, JsonNode value, Duration timeout) throws InterruptedException {
+    return parseJson(
+        transport.sendUpdate(path.encoded(), JsonCodec.ENVELOPE.writeValue(value), timeout).body());
   }
 
   byte[] getBytes(ApiPath path) throws InterruptedException {

@@ -21,6 +21,7 @@ public final class ExitCodes {
       case "TASK_NOT_FOUND", "EFFECT_NOT_FOUND", "PROVIDER_NOT_FOUND" -> NOT_FOUND;
       case "TASK_ID_CONFLICT",
           "SIGNAL_CONFLICT",
+          "UPDATE_CONFLICT",
           "OUTCOME_CONFLICT",
           "CALL_IN_FLIGHT",
           "INVALID_TASK_STATE",

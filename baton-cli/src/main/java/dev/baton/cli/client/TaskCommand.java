@@ -165,6 +165,49 @@ public final class TaskCommand {
     options.submitChange("PUT", path, Arguments.readJson("--value", value), "Saved signal " + name);
   }
 
+  @Command(
+      name = "update",
+      description =
+          "Sends an update, and prints the task's answer. Exits 6 if it is still pending.")
+  int updateTask(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--value",
+              paramLabel = "JSON",
+              defaultValue = "null",
+              description = Arguments.JSON_SYNTAX)
+          String value,
+      @Option(
+              names = "--update-id",
+              paramLabel = "ID",
+              required = true,
+              description = "A repeat with the same ID gets the same answer.")
+          String updateId,
+      @Option(
+              names = "--wait",
+              paramLabel = "DURATION",
+              defaultValue = "30s",
+              description = "How long to wait for the answer. Default: ${DEFAULT-VALUE}.")
+          Duration timeout)
+      throws IOException, InterruptedException {
+    ApiPath path = ApiPath.of("/v1/tasks/{id}/updates/{name}/{update_id}", id, name, updateId);
+    JsonNode body = Arguments.readJson("--value", value);
+    try (ApiClient client = options.openClient()) {
+      JsonNode reply = client.sendUpdate(path, body, timeout);
+      boolean isPending = reply.path("state").asText().equals("pending");
+      options
+          .createOutput()
+          .printConfirmation(
+              reply,
+              isPending
+                  ? "The update is saved and pending. Repeat the command to get its answer."
+                  : reply.path("result").toString());
+      return isPending ? ExitCodes.UNAVAILABLE : ExitCodes.SUCCESS;
+    }
+  }
+
   @Command(name = "cancel", description = "Cancels a task, which then runs its compensations.")
   void cancelTask(
       @Mixin ClientOptions options,

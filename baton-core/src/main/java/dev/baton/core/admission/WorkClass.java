@@ -43,7 +43,7 @@ public enum WorkClass {
   }
 
   public static WorkClass classifyQuery(Query query) {
-    return query.hasGetTask() || query.hasListTasks() ? READ : CONTROL;
+    return query.hasGetTask() || query.hasGetUpdateReply() || query.hasListTasks() ? READ : CONTROL;
   }
 
   @SuppressWarnings("EnumOrdinal") // A mask is never saved or sent.

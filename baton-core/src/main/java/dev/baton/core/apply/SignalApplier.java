@@ -3,10 +3,11 @@ package dev.baton.core.apply;
 import static dev.baton.protocol.Interruption.INTERRUPTION_WITHDRAWN;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_LIMIT_EXCEEDED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_SIGNAL_CONFLICT;
-import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
+import static dev.baton.protocol.StepKind.STEP_KIND_UPDATE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.baton.core.state.AttachmentTable.SignalMatch;
 import dev.baton.core.state.OpenStep;
@@ -19,7 +20,10 @@ import dev.baton.protocol.Limits;
 import dev.baton.protocol.QueuedSignal;
 import dev.baton.protocol.SignalReceived;
 import dev.baton.protocol.SignalTask;
+import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.StepRules;
+import dev.baton.protocol.UpdateRecord;
 import dev.baton.protocol.WaitWithdrawal;
 import dev.baton.protocol.WaitWithdrawn;
 import java.util.HashMap;
@@ -62,8 +66,9 @@ final class SignalApplier {
           "The task's history would exceed the limit of %d bytes.",
           Limits.MAX_HISTORY_BYTES);
     }
-    OpenStep waitingStep = findWaitingStep(task, signal.getName());
-    if (waitingStep == null && task.listQueuedSignals().size() >= Limits.MAX_QUEUED_SIGNAL_COUNT) {
+    QueuedSignal.Builder received = QueuedSignal.newBuilder().setName(signal.getName());
+    if (task.listQueuedSignals().size() >= Limits.MAX_QUEUED_SIGNAL_COUNT
+        && !isAwaited(task, received.build())) {
       return CommandResults.buildRejection(
           RESULT_CODE_LIMIT_EXCEEDED,
           "The task has reached the limit of %d unconsumed signals.",
@@ -78,15 +83,27 @@ final class SignalApplier {
                     SignalReceived.newBuilder()
                         .setName(signal.getName())
                         .setSignalId(signal.getSignalId())));
-    if (waitingStep == null) {
-      queueSignal(
-          task,
-          QueuedSignal.newBuilder().setName(signal.getName()).setSequence(sequence).build(),
-          signal.getValue());
-    } else {
-      steps.completeStep(waitingStep, buildResult(signal.getValue(), sequence));
-    }
+    deliverSignal(task, received.setSequence(sequence).build(), signal.getValue());
     return CommandResults.OK;
+  }
+
+  static boolean isAwaited(Task task, QueuedSignal signal) {
+    return findWaitingStep(task, signal) != null;
+  }
+
+  /** Hands a new signal or update to the step that waits for it, or queues it. */
+  void deliverSignal(Task task, QueuedSignal signal, ByteString value) {
+    OpenStep step = findWaitingStep(task, signal);
+    if (step == null) {
+      queueSignal(task, signal, value);
+      return;
+    }
+    StepResult result = buildResult(value, signal);
+    if (step.getKind() == STEP_KIND_UPDATE && step.getRecord().hasDueAtMillis()) {
+      long remainingMillis = Math.max(0, step.getDueAtMillis() - state.getTimeMillis());
+      result = result.toBuilder().setRemainingWaitMillis(remainingMillis).build();
+    }
+    steps.completeStep(step, result);
   }
 
   /**
@@ -102,10 +119,10 @@ final class SignalApplier {
         newSteps.stream().map(step -> step.signalName.decodeText()).collect(Collectors.toSet());
     for (QueuedSignal signal : task.listQueuedSignals()) {
       OpenStep step =
-          awaitedNames.contains(signal.getName()) ? findWaitingStep(task, signal.getName()) : null;
+          awaitedNames.contains(signal.getName()) ? findWaitingStep(task, signal) : null;
       if (step != null) {
-        ByteString value = requireNonNull(takeQueuedSignal(task, signal.getName()));
-        steps.completeStep(step, buildResult(value, Signals.getReceivedSequence(signal)));
+        ByteString value = requireNonNull(takeQueuedSignal(task, step.getKind(), signal.getName()));
+        steps.completeStep(step, buildResult(value, signal));
         sequencesByStepIndex.put(step.getIndex(), signal.getSequence());
       }
     }
@@ -119,7 +136,7 @@ final class SignalApplier {
       boolean isValid =
           withdrawal.hasResult()
               ? step == null && withdrawal.getStepIndex() < task.getProgress().getStepCount()
-              : step != null && step.getKind() == STEP_KIND_SIGNAL;
+              : step != null && StepRules.consumesSignal(step.getKind());
       if (!isValid) {
         return false;
       }
@@ -138,12 +155,13 @@ final class SignalApplier {
     OpenStep step = findOpenStep(task, withdrawal);
     if (step != null) {
       steps.interruptStep(step, INTERRUPTION_WITHDRAWN);
-    } else if (withdrawal.hasResult()) {
+    } else if (withdrawal.hasResult() && !isAnswered(task, withdrawal)) {
       // A result without a sequence precedes every signal that is queued.
       queueSignal(
           task,
           QueuedSignal.newBuilder()
               .setName(withdrawal.getSignalName())
+              .setUpdateId(withdrawal.getResult().getUpdateId())
               .setSequence(sequence)
               .setReceivedSequence(Math.max(1, withdrawal.getResult().getSignalSequence()))
               .build(),
@@ -151,10 +169,22 @@ final class SignalApplier {
     }
   }
 
-  /** Removes the oldest queued signal with this name and returns its value. */
-  @Nullable ByteString takeQueuedSignal(Task task, String name) {
+  /** A worker rejects a malformed update, and then withdraws the wait that has consumed it. */
+  private boolean isAnswered(Task task, WaitWithdrawal withdrawal) {
+    String updateId = withdrawal.getResult().getUpdateId();
+    if (updateId.isEmpty()) {
+      return false;
+    }
+    UpdateRecord saved =
+        state.getAttachments().findUpdate(task, withdrawal.getSignalName(), updateId);
+    return saved == null || saved.hasReply();
+  }
+
+  /** Removes the oldest queued signal for a wait of this kind and name, and returns its value. */
+  @CanIgnoreReturnValue
+  @Nullable ByteString takeQueuedSignal(Task task, StepKind kind, String name) {
     List<QueuedSignal> signals = task.listQueuedSignals();
-    int index = Iterables.indexOf(signals, signal -> signal.getName().equals(name));
+    int index = Iterables.indexOf(signals, signal -> Signals.isAwaitedBy(signal, kind, name));
     if (index < 0) {
       return null;
     }
@@ -196,17 +226,20 @@ final class SignalApplier {
             value.toByteArray());
   }
 
-  private StepResult buildResult(ByteString value, int receivedSequence) {
-    return Signals.buildResult(value, state.isBeforeFormat7() ? 0 : receivedSequence);
+  private StepResult buildResult(ByteString value, QueuedSignal signal) {
+    return state.isBeforeFormat7()
+        ? Signals.buildResult(value, 0)
+        : Signals.buildResult(value, signal);
   }
 
   private @Nullable OpenStep findOpenStep(Task task, WaitWithdrawal withdrawal) {
     return state.getTasks().findOpenStep(task.buildStepId(withdrawal.getStepIndex()));
   }
 
-  private static @Nullable OpenStep findWaitingStep(Task task, String name) {
+  private static @Nullable OpenStep findWaitingStep(Task task, QueuedSignal signal) {
+    StepKind kind = Signals.getWaitKind(signal);
     for (OpenStep step : task.getOpenSteps()) {
-      if (step.getKind() == STEP_KIND_SIGNAL && step.getSignalName().equals(name)) {
+      if (step.getKind() == kind && step.getSignalName().equals(signal.getName())) {
         return step;
       }
     }

@@ -1,9 +1,12 @@
 package dev.baton.core.apply;
 
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
+import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
+import static dev.baton.protocol.StepKind.STEP_KIND_UPDATE;
 
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.QueuedSignal;
+import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 
 /** The result of a signal wait, which apply saves and a leader predicts. */
@@ -15,7 +18,22 @@ public final class Signals {
     return signal.getReceivedSequence() == 0 ? signal.getSequence() : signal.getReceivedSequence();
   }
 
-  public static StepResult buildResult(ByteString value, int receivedSequence) {
+  /** Returns the kind of the steps that can consume {@code signal}. */
+  static StepKind getWaitKind(QueuedSignal signal) {
+    return signal.getUpdateId().isEmpty() ? STEP_KIND_SIGNAL : STEP_KIND_UPDATE;
+  }
+
+  public static boolean isAwaitedBy(QueuedSignal signal, StepKind kind, String name) {
+    return getWaitKind(signal) == kind && signal.getName().equals(name);
+  }
+
+  public static StepResult buildResult(ByteString value, QueuedSignal signal) {
+    return buildResult(value, getReceivedSequence(signal)).toBuilder()
+        .setUpdateId(signal.getUpdateId())
+        .build();
+  }
+
+  static StepResult buildResult(ByteString value, int receivedSequence) {
     return StepResult.newBuilder()
         .setOutcome(OUTCOME_SUCCEEDED)
         .setValue(value)

@@ -16,6 +16,7 @@ public final class StateMachine {
   private final ApplyObserver observer;
   private final TaskApplier tasks;
   private final SignalApplier signals;
+  private final ClientUpdateApplier clientUpdates;
   private final UpdateApplier updates;
   private final CallApplier calls;
   private final OutcomeApplier outcomes;
@@ -34,6 +35,7 @@ public final class StateMachine {
     ownership = new OwnershipApplier(state, observer);
     tasks = new TaskApplier(state, observer, steps, ownership);
     signals = new SignalApplier(state, steps);
+    clientUpdates = new ClientUpdateApplier(state, signals);
     outcomes = new OutcomeApplier(state, steps);
     calls = new CallApplier(state, steps, outcomes);
     losses = new DataLossApplier(state, steps);
@@ -45,6 +47,7 @@ public final class StateMachine {
             steps,
             tasks,
             signals,
+            clientUpdates,
             calls,
             losses,
             new LocalEffectApplier(state, observer, steps, outcomes, losses));
@@ -118,7 +121,10 @@ public final class StateMachine {
       case RECORD_DATA_LOSS -> losses.applyLoss(command.getRecordDataLoss());
       case DECIDE_DATA_LOSS -> losses.applyDecision(command.getDecideDataLoss());
       case START_TASK -> tasks.applyStart(command.getStartTask());
-      case SIGNAL_TASK -> signals.applySignal(command.getSignalTask());
+      case SIGNAL_TASK ->
+          command.getSignalTask().getIsUpdate()
+              ? clientUpdates.applyRequest(command.getSignalTask())
+              : signals.applySignal(command.getSignalTask());
       case CANCEL_TASK -> tasks.applyCancel(command.getCancelTask());
       case RETRY_TASK -> tasks.applyRetry(command.getRetryTask());
       case SKIP_COMPENSATION -> tasks.applySkip(command.getSkipCompensation());

@@ -254,7 +254,8 @@ final class TaskApplier {
       listLocalEffects(task);
     }
     state.appendEvent(task, HistoryEvent.newBuilder().setStateChanged(change));
-    if (!task.isActive()) {
+    // Once it compensates, the task's pending updates are rejected.
+    if (change.getState() != TASK_STATE_RUNNING) {
       state.getStops().recordStop(TaskHash.computeSlot(task.getId()));
     }
     observer.onStateChanged(task);

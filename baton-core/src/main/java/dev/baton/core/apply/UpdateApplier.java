@@ -8,6 +8,7 @@ import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
 import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
+import static dev.baton.protocol.StepKind.STEP_KIND_UPDATE;
 import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
 
 import com.google.common.collect.Sets;
@@ -49,6 +50,7 @@ final class UpdateApplier {
   private final StepTransitions steps;
   private final TaskApplier tasks;
   private final SignalApplier signals;
+  private final ClientUpdateApplier clientUpdates;
   private final CallApplier calls;
   private final DataLossApplier losses;
   private final LocalEffectApplier localEffects;
@@ -60,6 +62,7 @@ final class UpdateApplier {
       StepTransitions steps,
       TaskApplier tasks,
       SignalApplier signals,
+      ClientUpdateApplier clientUpdates,
       CallApplier calls,
       DataLossApplier losses,
       LocalEffectApplier localEffects) {
@@ -69,6 +72,7 @@ final class UpdateApplier {
     this.steps = steps;
     this.tasks = tasks;
     this.signals = signals;
+    this.clientUpdates = clientUpdates;
     this.calls = calls;
     this.losses = losses;
     this.localEffects = localEffects;
@@ -110,6 +114,9 @@ final class UpdateApplier {
     if (!update.getLabels().isEmpty()) {
       state.getTasks().putLabels(task, update.getLabels());
     }
+    if (changes.getUpdateAnswersCount() > 0) {
+      clientUpdates.applyAnswers(task, changes.getUpdateAnswersList());
+    }
     for (WaitWithdrawal withdrawal : changes.getWithdrawnWaitsList()) {
       signals.withdrawWait(task, withdrawal);
     }
@@ -119,6 +126,9 @@ final class UpdateApplier {
     }
     Map<Integer, Integer> consumedSignals =
         state.isFormat3() ? Map.of() : signals.deliverQueuedSignals(task, update.steps);
+    for (int index = 0; index < changes.getClosedUpdateNamesCount(); index++) {
+      clientUpdates.closeName(task, changes.getClosedUpdateNames(index));
+    }
     if (changes.hasStateChange()) {
       tasks.applyReportedState(task, changes);
     }
@@ -157,7 +167,7 @@ final class UpdateApplier {
     int maxBytes = usesReserve ? Limits.MAX_COMPENSATING_HISTORY_BYTES : Limits.MAX_HISTORY_BYTES;
     long freeBytes = maxBytes - task.getProgress().getHistoryBytes();
     // The size is computed only near the limit.
-    if (!update.steps.isEmpty()
+    if ((!update.steps.isEmpty() || update.getOtherFields().getUpdate().getUpdateAnswersCount() > 0)
         && freeBytes < Limits.MAX_WORKER_FRAME_BYTES
         && freeBytes < InputBodies.computeRestoredBytes(update.parseMessage().getUpdate())) {
       return "The task's history would exceed the limit of " + maxBytes + " bytes.";
@@ -242,6 +252,9 @@ final class UpdateApplier {
       steps.recordCompletion(task, stepIndex, definition.kind, result);
       return;
     }
+    if (definition.kind == STEP_KIND_UPDATE) {
+      clientUpdates.openName(task, definition.signalName.decodeText());
+    }
     WireWriter record = startRecord(stepIndex, definition, timerStartMillis);
     if (OpenStep.isCallKind(definition.kind)) {
       record
@@ -288,7 +301,7 @@ final class UpdateApplier {
     }
     ByteString value =
         definition.kind == STEP_KIND_SIGNAL && state.isFormat3()
-            ? signals.takeQueuedSignal(task, definition.signalName.decodeText())
+            ? signals.takeQueuedSignal(task, STEP_KIND_SIGNAL, definition.signalName.decodeText())
             : null;
     return value == null ? null : Signals.buildResult(value, 0);
   }

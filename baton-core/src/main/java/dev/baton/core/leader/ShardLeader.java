@@ -48,6 +48,7 @@ public final class ShardLeader implements ApplyObserver {
   private final InheritedPermits inheritedPermits;
   private final InFlightValidator inFlightCalls;
   private final StartProposer starts;
+  private final UpdateReplies updateReplies;
   private final MessageSender messages;
   private final DeliveryProposer deliveries;
 
@@ -104,6 +105,7 @@ public final class ShardLeader implements ApplyObserver {
     inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
     inFlightCalls = new InFlightValidator(context, dispatcher, inheritedPermits);
     starts = new StartProposer(context);
+    updateReplies = new UpdateReplies(context);
     messages = new MessageSender(context);
     deliveries = new DeliveryProposer(context, assigner, dispatcher);
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
@@ -133,6 +135,7 @@ public final class ShardLeader implements ApplyObserver {
             proposedAtNanos, entry.getOtherFields().getSendLeaseExtensionMillis(), nowNanos);
     context.environment().metrics().recordCommitLatency(nowNanos - proposedAtNanos);
     stateMachine.applyEntry(index, context.term(), entry);
+    updateReplies.sendNewReplies(index);
   }
 
   public void setWorkers(WorkerDirectory workers) {
@@ -199,6 +202,8 @@ public final class ShardLeader implements ApplyObserver {
       callback.accept(refusal);
     } else if (command.hasStartTask()) {
       starts.submitStart(versioned, callback);
+    } else if (command.getSignalTask().getIsUpdate()) {
+      updateReplies.proposeUpdate(command, callback);
     } else if (command.hasResolveEffect()) {
       dispatcher.proposeResolution(command, callback);
     } else if (command.hasCancelTask()) {
@@ -222,6 +227,7 @@ public final class ShardLeader implements ApplyObserver {
     ProposalQueue proposals = context.proposals();
     context.clock().sampleWallClocks();
     proposals.raiseEntryFormat(context.environment().peers().getCommonEntryFormat());
+    updateReplies.releaseDueResults();
     starts.proposeStarts();
     if (!context.lease().isReleased() && !isDataLossUnapplied) {
       inheritedPermits.proposeExpiries(reconciliation::scheduleUnsentCalls);
@@ -261,6 +267,7 @@ public final class ShardLeader implements ApplyObserver {
     context.lease().release();
     context.state().getOwnership().getGroups().forEach(owners::revokeGroup);
     context.proposals().abortCommands();
+    updateReplies.releaseAllResults();
     starts.proposeStarts();
     dispatcher.reportUnusedPermits();
   }

@@ -1,7 +1,5 @@
 package dev.baton.core.leader;
 
-import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
-
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.baton.core.apply.Signals;
@@ -10,7 +8,9 @@ import dev.baton.core.state.Task;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.QueuedSignal;
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskUpdate;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * its queued signals within one quorum round trip. Apply checks each prediction.
  */
 final class SignalPredictor {
-  private record WaitKey(ExecutionId execution, String signalName) {}
+  private record WaitKey(ExecutionId execution, StepKind kind, String signalName) {
+    WaitKey(TaskUpdate update, StepDefinition step) {
+      this(update.getExecution(), step.getKind(), step.getSignalName());
+    }
+  }
 
   // Invariant: the nth of these waits consumes the nth queued signal of its name, unless a command
   // interrupts the task first, or a withdrawal queues an earlier signal again.
@@ -41,12 +45,11 @@ final class SignalPredictor {
     Map<Integer, Integer> sequencesByStepIndex = Map.of();
     for (int offset = 0; offset < update.getStepsCount(); offset++) {
       StepDefinition step = update.getSteps(offset);
-      if (step.getKind() != STEP_KIND_SIGNAL) {
+      if (!StepRules.consumesSignal(step.getKind())) {
         continue;
       }
-      int earlierWaitCount =
-          proposedWaits.add(new WaitKey(update.getExecution(), step.getSignalName()), 1);
-      QueuedSignal signal = findQueuedSignal(task, step.getSignalName(), earlierWaitCount);
+      int earlierWaitCount = proposedWaits.add(new WaitKey(update, step), 1);
+      QueuedSignal signal = findQueuedSignal(task, step, earlierWaitCount);
       if (signal == null
           || update.hasStateChange()
           || update.getWithdrawnWaitsCount() > 0
@@ -56,9 +59,7 @@ final class SignalPredictor {
       }
       int stepIndex = update.getFirstStepIndex() + offset;
       StepResult result =
-          Signals.buildResult(
-              state.getAttachments().readSignalValue(task, signal),
-              Signals.getReceivedSequence(signal));
+          Signals.buildResult(state.getAttachments().readSignalValue(task, signal), signal);
       if (owners.showSpeculativeResult(task, stepIndex, result)) {
         if (sequencesByStepIndex.isEmpty()) {
           sequencesByStepIndex = new HashMap<>();
@@ -72,17 +73,19 @@ final class SignalPredictor {
   /** Must be called with the result of {@link #showQueuedSignals} once {@code update} has ended. */
   void finishUpdate(Task task, TaskUpdate update, Map<Integer, Integer> sequencesByStepIndex) {
     for (StepDefinition step : update.getStepsList()) {
-      if (step.getKind() == STEP_KIND_SIGNAL) {
-        proposedWaits.remove(new WaitKey(update.getExecution(), step.getSignalName()));
+      if (StepRules.consumesSignal(step.getKind())) {
+        proposedWaits.remove(new WaitKey(update, step));
       }
     }
     sequencesByStepIndex.keySet().forEach(stepIndex -> owners.removeSpeculation(task, stepIndex));
   }
 
-  private static @Nullable QueuedSignal findQueuedSignal(Task task, String name, int skippedCount) {
+  private static @Nullable QueuedSignal findQueuedSignal(
+      Task task, StepDefinition step, int skippedCount) {
     int matchCount = 0;
     for (QueuedSignal signal : task.listQueuedSignals()) {
-      if (signal.getName().equals(name) && matchCount++ == skippedCount) {
+      if (Signals.isAwaitedBy(signal, step.getKind(), step.getSignalName())
+          && matchCount++ == skippedCount) {
         return signal;
       }
     }

@@ -61,6 +61,14 @@ final class UpdateValidator {
             .formatted(withdrawal.getStepIndex());
       }
     }
+    for (int index = 0; index < update.getUpdateAnswersCount(); index++) {
+      String error =
+          findSizeError(
+              "The answer to an update", update.getUpdateAnswers(index).getReply().getValue());
+      if (error != null) {
+        return error;
+      }
+    }
     if (update.hasLocalReport()) {
       String error = findReportError(update.getLocalReport());
       if (error != null) {
@@ -100,7 +108,7 @@ final class UpdateValidator {
             : gateway.findRequestError(step.getRequest(), step.getKind() == STEP_KIND_EFFECT);
       }
       case STEP_KIND_LOCAL -> findSizeError("The result", step.getLocalValue());
-      case STEP_KIND_SLEEP, STEP_KIND_SIGNAL -> null;
+      case STEP_KIND_SLEEP, STEP_KIND_SIGNAL, STEP_KIND_UPDATE -> null;
       case STEP_KIND_CHILD, STEP_KIND_SEND_SIGNAL, STEP_KIND_UNSPECIFIED, UNRECOGNIZED ->
           "This server does not know kind=" + step.getKindValue() + ".";
     };

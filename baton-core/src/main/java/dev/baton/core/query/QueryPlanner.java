@@ -35,6 +35,7 @@ public final class QueryPlanner {
         && !query.hasFindStart()
         && !query.hasGetSummary()
         && !query.hasGetStops()
+        && !query.hasGetUpdateReply()
         && !listsUnresolvedEffects) {
       state.saveChanges();
     }
@@ -49,6 +50,7 @@ public final class QueryPlanner {
       case LIST_TASKS -> createStoreRead(new TaskListing(state, query.getListTasks())::readPage);
       case LIST_EFFECTS ->
           createStoreRead(new EffectListing(state, query.getListEffects())::readPage);
+      case GET_UPDATE_REPLY -> UpdateReader.prepareRead(state, query.getGetUpdateReply());
       case FIND_START -> TaskReader.prepareStartLookup(state, query.getFindStart());
       case GET_SUMMARY -> wrapResult(startResult().setSummary(buildSummary(state)).build());
       case GET_MEMBERSHIP -> createStoreRead(() -> readMembership(state.getStore()));

@@ -3,7 +3,6 @@ package dev.baton.core.query;
 import static dev.baton.protocol.Interruption.INTERRUPTION_NONE;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
-import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static java.util.Objects.requireNonNull;
 
@@ -121,7 +120,7 @@ public final class ResetPlanner {
           completion.getStepIndex(),
           "local step \"%s\" has succeeded, and its compensation would be lost"
               .formatted(step.name()));
-    } else if (step.kind() == STEP_KIND_SIGNAL
+    } else if (StepRules.consumesSignal(step.kind())
         && completion.getResult().getOutcome() == OUTCOME_SUCCEEDED
         && !discardsSignals) {
       refusalsByIndex.put(

@@ -10,11 +10,14 @@ import dev.baton.core.port.Keyspace;
 import dev.baton.protocol.QueuedSignal;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.TaskProgress;
+import dev.baton.protocol.UpdateRecord;
 import dev.baton.protocol.wire.Slice;
 import dev.baton.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,6 +132,34 @@ public final class AttachmentTable {
       clearSuffixes(task);
       transaction.putValue(Keyspace.INDEX, key, signal.getDigest().toByteArray());
     }
+  }
+
+  public @Nullable UpdateRecord findUpdate(Task task, String name, String updateId) {
+    return prepareUpdateRead(task, name, updateId, transaction::prepareIndexRead).get();
+  }
+
+  /** Returns a read for any thread. {@code reader} prepares the read of one key. */
+  public static Supplier<@Nullable UpdateRecord> prepareUpdateRead(
+      Task task,
+      String name,
+      String updateId,
+      Function<byte[], Supplier<byte @Nullable []>> reader) {
+    Supplier<byte @Nullable []> read =
+        reader.apply(StateKeys.encodeUpdateKey(task.getInstance(), name, updateId));
+    return () -> {
+      byte[] value = read.get();
+      return value == null ? null : StoredValues.parseValue(UpdateRecord.parser(), value);
+    };
+  }
+
+  public void putUpdate(Task task, String name, String updateId, UpdateRecord record) {
+    if (findSuffixes(task) != null) {
+      clearSuffixes(task);
+    }
+    transaction.putValue(
+        Keyspace.INDEX,
+        StateKeys.encodeUpdateKey(task.getInstance(), name, updateId),
+        record.toByteArray());
   }
 
   /** Returns null if the task has no list, so that only a scan finds its records. */

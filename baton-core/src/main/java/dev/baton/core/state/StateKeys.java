@@ -53,6 +53,7 @@ public final class StateKeys {
   private static final byte SIGNAL_VALUE_PART = 1;
   private static final byte SAVED_OUTCOME_PART = 2;
   private static final byte PROVISIONAL_DECLINE_PART = 3;
+  private static final byte UPDATE_PART = 4;
 
   /** Among 50 million remembered IDs, a new one collides with a probability below 1e-21. */
   private static final int ID_HASH_BYTES = 12;
@@ -201,13 +202,21 @@ public final class StateKeys {
     return indexKey.length > TASK_PART_OFFSET
         && indexKey[0] == ATTACHMENT
         && (indexKey[TASK_PART_OFFSET] == SIGNAL_VALUE_PART
+            || indexKey[TASK_PART_OFFSET] == UPDATE_PART
             || indexKey[TASK_PART_OFFSET] == PROVISIONAL_DECLINE_PART);
   }
 
   public static byte[] encodeSignalDigestKey(long instance, String name, String signalId) {
+    return encodeReceiptKey(instance, SIGNAL_DIGEST_PART, name, signalId);
+  }
+
+  static byte[] encodeUpdateKey(long instance, String name, String updateId) {
+    return encodeReceiptKey(instance, UPDATE_PART, name, updateId);
+  }
+
+  private static byte[] encodeReceiptKey(long instance, byte part, String name, String id) {
     return Bytes.concat(
-        encodeNumberedKey(ATTACHMENT, instance, SIGNAL_DIGEST_PART, name.length()),
-        (name + signalId).getBytes(UTF_8));
+        encodeNumberedKey(ATTACHMENT, instance, part, name.length()), (name + id).getBytes(UTF_8));
   }
 
   public static byte[] encodeSignalValueKey(long instance, int sequence) {

@@ -6,8 +6,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * The latest tasks that have finished, were suspended or have failed to compensate. It is not
- * saved. Its positions are log indexes, so a reader can continue at another replica.
+ * The latest tasks that have finished, were suspended, or have started or failed to compensate, and
+ * the latest answers to updates. It is not saved. Its positions are log indexes, so a reader can
+ * continue at another replica.
  */
 public final class StopLog {
   static final int MAX_STOP_COUNT = 4_096;

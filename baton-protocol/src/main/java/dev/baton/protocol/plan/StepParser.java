@@ -13,10 +13,16 @@ import java.util.Set;
 final class StepParser {
   private static final Map<String, Set<String>> FIELDS_BY_KIND =
       Map.of(
-          "effect", Set.of("name", "effect", "compensation", "timeout_ms", "await_outcome"),
-          "query", Set.of("name", "query", "timeout_ms"),
-          "signal", Set.of("name", "signal", "timeout_ms"),
-          "sleep_ms", Set.of("name", "sleep_ms"));
+          "effect",
+          Set.of("name", "effect", "compensation", "timeout_ms", "await_outcome"),
+          "query",
+          Set.of("name", "query", "timeout_ms"),
+          "signal",
+          Set.of("name", "signal", "timeout_ms"),
+          "update",
+          Set.of("name", "update", "timeout_ms"),
+          "sleep_ms",
+          Set.of("name", "sleep_ms"));
 
   private final JsonCursor cursor;
   private final PlanStep.Builder step = PlanStep.newBuilder();
@@ -37,6 +43,8 @@ final class StepParser {
       }
       case "signal" ->
           definition.setKind(StepKind.STEP_KIND_SIGNAL).setSignalName(cursor.readName());
+      case "update" ->
+          definition.setKind(StepKind.STEP_KIND_UPDATE).setSignalName(cursor.readName());
       case "sleep_ms" ->
           definition.setKind(StepKind.STEP_KIND_SLEEP).setDurationMillis(cursor.readMillis());
       case "timeout_ms" -> definition.setDurationMillis(cursor.readMillis());
@@ -44,7 +52,7 @@ final class StepParser {
       default ->
           throw JsonCursor.rejectField(
               fieldName,
-              "name, effect, query, sleep_ms, signal, compensation, timeout_ms or await_outcome");
+              "name, effect, query, sleep_ms, signal, update, compensation, timeout_ms or await_outcome");
     }
   }
 
@@ -75,6 +83,6 @@ final class StepParser {
       }
     }
     throw new IllegalArgumentException(
-        "a step requires one of effect, query, sleep_ms, signal or parallel");
+        "a step requires one of effect, query, sleep_ms, signal, update or parallel");
   }
 }

@@ -18,6 +18,7 @@ import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskFailedException;
+import dev.baton.sdk.Update;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -114,6 +115,10 @@ final class PlanRun {
           retainIfReferenced(
               context.startSignalWait(
                   name, definition.getSignalName(), JsonPayload.class, duration));
+      case STEP_KIND_UPDATE ->
+          retainIfReferenced(
+              context.startUpdateWait(
+                  name, definition.getSignalName(), JsonPayload.class, duration));
       case STEP_KIND_EFFECT ->
           retainIfReferenced(context.startEffect(name, createCall(step, duration)));
       case STEP_KIND_QUERY ->
@@ -146,6 +151,10 @@ final class PlanRun {
   private void awaitResult(StepFuture<?> future) {
     try {
       Object result = future.get();
+      if (result instanceof Update<?> update) {
+        result = update.getValue();
+        update.reply(result);
+      }
       boolean isRetained = referencedStepNames.contains(future.getStepName());
       if (isRetained && result instanceof ProviderReply reply) {
         retainedBytes += reply.body().size();

@@ -15,6 +15,7 @@ import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.ProviderReply;
 import dev.baton.sdk.StepFuture;
+import dev.baton.sdk.Update;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -86,7 +87,8 @@ final class ReferenceResolver {
             stepName);
         return JsonCodec.PAYLOAD.readTree(reply.body());
       }
-      return JsonCodec.PAYLOAD.readTree(((JsonPayload) result).bytes());
+      Object value = result instanceof Update<?> update ? update.getValue() : result;
+      return JsonCodec.PAYLOAD.readTree(((JsonPayload) value).bytes());
     } catch (InvalidJsonException e) {
       throw new IllegalArgumentException(
           "the result of step \"%s\" is not JSON: %s".formatted(stepName, e.getMessage()), e);

@@ -13,6 +13,7 @@ import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskState;
+import dev.baton.protocol.UpdateAnswered;
 import dev.baton.protocol.WaitWithdrawal;
 import dev.baton.sdk.legacy.ReplayedSetOrder;
 import io.opentelemetry.api.trace.Tracer;
@@ -305,6 +306,20 @@ final class Execution {
     }
     updates.addWithdrawal(steps.getStepCount(), withdrawal.build());
     step.markWithdrawn();
+  }
+
+  synchronized void answerUpdate(UpdateAnswered answer) {
+    checkNotEnded();
+    updates.addAnswer(steps.getStepCount(), answer);
+  }
+
+  synchronized void closeUpdateName(String name) {
+    checkNotEnded();
+    updates.addClosedName(steps.getStepCount(), name);
+  }
+
+  synchronized boolean hasOnlyPassiveSteps() {
+    return steps.hasOnlyPassiveSteps();
   }
 
   synchronized void putLabel(String key, String value) {

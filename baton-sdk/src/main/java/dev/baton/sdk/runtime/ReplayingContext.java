@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
@@ -15,6 +16,7 @@ import dev.baton.sdk.Scope;
 import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.StepRequest;
 import dev.baton.sdk.TaskContext;
+import dev.baton.sdk.Update;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -228,7 +230,12 @@ class ReplayingContext implements TaskContext {
   @Override
   public <T> T awaitSignal(String signalName, Class<T> valueType, @Nullable Duration timeout) {
     StepDefinition definition =
-        defineWait(generateStepName("", signalName), signalName, valueType, timeout);
+        defineWait(
+            StepKind.STEP_KIND_SIGNAL,
+            generateStepName("", signalName),
+            signalName,
+            valueType,
+            timeout);
     return signalWaits.scheduleWait(definition, valueType).get();
   }
 
@@ -236,14 +243,42 @@ class ReplayingContext implements TaskContext {
   public <T> StepFuture<T> startSignalWait(
       String stepName, String signalName, Class<T> valueType, @Nullable Duration timeout) {
     return signalWaits.startWait(
-        defineWait(qualifyName(stepName), signalName, valueType, timeout), valueType);
+        defineWait(
+            StepKind.STEP_KIND_SIGNAL, qualifyName(stepName), signalName, valueType, timeout),
+        valueType);
+  }
+
+  @Override
+  public <T> Update<T> awaitUpdate(
+      String updateName, Class<T> valueType, @Nullable Duration timeout) {
+    StepDefinition definition =
+        defineWait(
+            StepKind.STEP_KIND_UPDATE,
+            generateStepName("", updateName),
+            updateName,
+            valueType,
+            timeout);
+    return signalWaits.getUpdateWaits().startWait(definition, valueType).get();
+  }
+
+  @Override
+  public <T> StepFuture<Update<T>> startUpdateWait(
+      String stepName, String updateName, Class<T> valueType, @Nullable Duration timeout) {
+    StepDefinition definition =
+        defineWait(
+            StepKind.STEP_KIND_UPDATE, qualifyName(stepName), updateName, valueType, timeout);
+    return signalWaits.getUpdateWaits().startWait(definition, valueType);
   }
 
   private StepDefinition defineWait(
-      String stepName, String signalName, Class<?> valueType, @Nullable Duration timeout) {
+      StepKind kind,
+      String stepName,
+      String signalName,
+      Class<?> valueType,
+      @Nullable Duration timeout) {
     StepRules.checkName(signalName);
     Payloads.checkType(valueType);
-    return StepDefinitions.createStep(stepName, StepKind.STEP_KIND_SIGNAL, timeout)
+    return StepDefinitions.createStep(stepName, kind, timeout)
         .setSignalName(signalName)
         .setUninterruptible(shared.isUninterruptible)
         .build();
@@ -252,7 +287,8 @@ class ReplayingContext implements TaskContext {
   @Override
   public void awaitAll(List<? extends StepFuture<?>> futures) {
     forEachWait(futures, SignalWaits.Wait::markRead);
-    scheduler.awaitAll(listSteps(futures, SignalWaits.AFTER_HISTORY));
+    awaitSteps(futures, SignalWaits.AFTER_HISTORY, scheduler::awaitAll);
+    finishAwaiting(futures, futures);
     futures.forEach(future -> unwrapFuture(future, SignalWaits.AFTER_HISTORY).awaitSuccess());
   }
 
@@ -261,8 +297,12 @@ class ReplayingContext implements TaskContext {
     checkArgument(!futures.isEmpty(), "awaitAny requires at least one future");
     String stepName = generateStepName(GENERATED_NAME_PREFIX, "await-any");
     forEachWait(futures, SignalWaits.Wait::markAwaited);
-    List<Step> steps = listSteps(futures, history.findStepIndex(stepName));
-    scheduler.awaitCondition(() -> steps.stream().anyMatch(Step::isCompleted));
+    List<Step> steps =
+        awaitSteps(
+            futures,
+            history.findStepIndex(stepName),
+            candidates ->
+                scheduler.awaitCondition(() -> candidates.stream().anyMatch(Step::isCompleted)));
     String winnerName =
         scheduler.recordValue(
             stepName,
@@ -282,7 +322,33 @@ class ReplayingContext implements TaskContext {
                             .formatted(stepName, winnerName)));
     forEachWait(List.of(winner), SignalWaits.Wait::markRead);
     forEachWait(futures, SignalWaits.Wait::markLost);
+    finishAwaiting(futures, List.of(winner));
     return winner;
+  }
+
+  /** Repeats {@code wait} after each malformed update, and returns the steps that it last got. */
+  @CanIgnoreReturnValue
+  private List<Step> awaitSteps(
+      List<? extends StepFuture<?>> futures, int stepIndex, Consumer<List<Step>> wait) {
+    UpdateWaits updateWaits = signalWaits.findUpdateWaits();
+    if (updateWaits != null) {
+      updateWaits.startAwaiting(futures);
+    }
+    while (true) {
+      List<Step> steps = listSteps(futures, stepIndex);
+      wait.accept(steps);
+      if (updateWaits == null || !updateWaits.rejectMalformedUpdates(futures)) {
+        return steps;
+      }
+    }
+  }
+
+  private void finishAwaiting(
+      List<? extends StepFuture<?>> futures, List<? extends StepFuture<?>> winners) {
+    UpdateWaits updateWaits = signalWaits.findUpdateWaits();
+    if (updateWaits != null) {
+      updateWaits.finishAwaiting(futures, winners);
+    }
   }
 
   @Override
@@ -410,7 +476,7 @@ class ReplayingContext implements TaskContext {
   private static void forEachWait(
       List<? extends StepFuture<?>> futures, Consumer<SignalWaits.Wait<?>> action) {
     for (StepFuture<?> future : futures) {
-      if (future instanceof SignalWaits.Wait<?> wait) {
+      if (UpdateWaits.unwrapFuture(future) instanceof SignalWaits.Wait<?> wait) {
         action.accept(wait);
       }
     }
@@ -422,7 +488,8 @@ class ReplayingContext implements TaskContext {
   }
 
   private ScheduledStep<?> unwrapFuture(StepFuture<?> future, int stepIndex) {
-    if (future instanceof SignalWaits.Wait<?> wait && wait.getScheduler().equals(scheduler)) {
+    if (UpdateWaits.unwrapFuture(future) instanceof SignalWaits.Wait<?> wait
+        && wait.getScheduler().equals(scheduler)) {
       return wait.renewIfWithdrawn(stepIndex);
     }
     if (future instanceof ScheduledStep<?> scheduled && scheduled.scheduler().equals(scheduler)) {

@@ -1,13 +1,16 @@
 package dev.baton.sdk.runtime;
 
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
 import dev.baton.sdk.StepFuture;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The signal waits of one execution.
+ * The waits of one execution for signals, and for the values of {@link UpdateWaits}.
  *
  * <p>A wait that has lost {@code awaitAny} stays open, because the code may still await it. It is
  * withdrawn when the code starts another wait for its signal, or finishes. If the code awaits it
@@ -25,6 +28,9 @@ final class SignalWaits {
     private ScheduledStep<T> current;
     private int renewalCount;
     private boolean isRead;
+
+    /** What an update has left of the timeout, so that malformed ones do not extend it, or -1. */
+    private long remainingMillis = -1;
 
     private Wait(StepDefinition definition, ScheduledStep<T> current) {
       this.definition = definition;
@@ -47,6 +53,14 @@ final class SignalWaits {
 
     StepScheduler getScheduler() {
       return scheduler;
+    }
+
+    ScheduledStep<T> getCurrent() {
+      return current;
+    }
+
+    Step getStep() {
+      return current.step();
     }
 
     /** Keeps the wait from being withdrawn while the code awaits it. */
@@ -77,12 +91,19 @@ final class SignalWaits {
           break;
         }
         renewalCount++;
-        current = scheduleWait(definition.toBuilder().setName(name).build(), current.valueType());
+        StepDefinition.Builder renewal = definition.toBuilder().setName(name);
+        if (getStep().hasSucceeded() && getStep().getResult().hasRemainingWaitMillis()) {
+          remainingMillis = getStep().getResult().getRemainingWaitMillis();
+        }
+        if (remainingMillis >= 0) {
+          renewal.setDurationMillis(remainingMillis);
+        }
+        current = scheduleWait(renewal.build(), current.valueType());
       }
       return current;
     }
 
-    private void withdraw() {
+    void withdraw() {
       scheduler.getExecution().withdrawWait(current.step(), definition.getSignalName());
     }
   }
@@ -90,10 +111,23 @@ final class SignalWaits {
   private final StepScheduler scheduler;
   private final RecordedHistory history;
   private final List<Wait<?>> lostWaits = new ArrayList<>();
+  private @Nullable UpdateWaits updateWaits;
 
   SignalWaits(StepScheduler scheduler, RecordedHistory history) {
     this.scheduler = scheduler;
     this.history = history;
+  }
+
+  /** Returns null until the code has waited for an update, which most tasks never do. */
+  @Nullable UpdateWaits findUpdateWaits() {
+    return updateWaits;
+  }
+
+  UpdateWaits getUpdateWaits() {
+    if (updateWaits == null) {
+      updateWaits = new UpdateWaits(scheduler, history, this);
+    }
+    return updateWaits;
   }
 
   <T> Wait<T> startWait(StepDefinition definition, Class<T> valueType) {
@@ -103,17 +137,27 @@ final class SignalWaits {
   /** A recorded wait withdraws nothing: the history has the withdrawals that preceded it. */
   <T> ScheduledStep<T> scheduleWait(StepDefinition definition, Class<T> valueType) {
     Step step = scheduler.matchRecordedStep(definition);
-    for (var iterator = lostWaits.iterator(); iterator.hasNext(); ) {
-      Wait<?> wait = iterator.next();
-      if (wait.definition.getSignalName().equals(definition.getSignalName())) {
-        iterator.remove();
-        if (step == null) {
-          wait.withdraw();
-        }
-      }
+    if (step == null) {
+      withdrawLostWaits(definition.getKind(), definition.getSignalName());
+    } else {
+      removeLostWaits(definition.getKind(), definition.getSignalName(), wait -> {});
     }
     return new ScheduledStep<>(
         scheduler, step == null ? scheduler.getExecution().addStep(definition) : step, valueType);
+  }
+
+  void withdrawLostWaits(StepKind kind, String name) {
+    removeLostWaits(kind, name, Wait::withdraw);
+  }
+
+  private void removeLostWaits(StepKind kind, String name, Consumer<Wait<?>> action) {
+    for (var iterator = lostWaits.iterator(); iterator.hasNext(); ) {
+      Wait<?> wait = iterator.next();
+      if (wait.definition.getKind() == kind && wait.definition.getSignalName().equals(name)) {
+        iterator.remove();
+        action.accept(wait);
+      }
+    }
   }
 
   /** Called when the task finishes, so that its status shows no unread signal as received. */

@@ -7,6 +7,7 @@ import dev.baton.protocol.Outcome;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.StepRules;
 import org.jspecify.annotations.Nullable;
 
 /** A scheduled step. Once its result is committed, only futures and compensations retain it. */
@@ -20,6 +21,7 @@ final class Step {
   private volatile int commitOrder = Integer.MAX_VALUE;
   private final boolean isForwardEffect;
   private final boolean isCompensation;
+  private final boolean isWait;
   private boolean isCompensable;
   private boolean isWithdrawn;
   private volatile boolean isDetached;
@@ -35,6 +37,9 @@ final class Step {
         definition.getKind() == StepKind.STEP_KIND_SLEEP ? definition.getDurationMillis() : 0;
     earliestEndNanos = System.nanoTime() + MILLISECONDS.toNanos(sleepMillis);
     isCompensation = definition.getCompensation();
+    isWait =
+        definition.getKind() == StepKind.STEP_KIND_SLEEP
+            || StepRules.consumesSignal(definition.getKind());
     isForwardEffect = definition.getKind() == StepKind.STEP_KIND_EFFECT && !isCompensation;
   }
 
@@ -58,6 +63,11 @@ final class Step {
   /** An estimate for eviction only: a replayed sleep counts from its replay. */
   long getEarliestEndNanos() {
     return earliestEndNanos;
+  }
+
+  /** Returns whether the step waits for a time or a client, or the code does not wait for it. */
+  boolean isPassive() {
+    return isWait || isDetachedEffect();
   }
 
   boolean isLocal() {

@@ -135,6 +135,11 @@ final class StepTable {
     return isCommitted();
   }
 
+  boolean hasOnlyPassiveSteps() {
+    return Arrays.stream(pendingSteps, firstPendingIndex, stepCount)
+        .allMatch(step -> step == null || step.isCompleted() || step.isPassive());
+  }
+
   List<Step> listStepsWithRequiredOutcome() {
     return Arrays.stream(pendingSteps)
         .filter(step -> step != null && !step.isCompleted() && step.isOutcomeRequired())

@@ -41,7 +41,15 @@ final class TaskRunner {
     signalWaits = new SignalWaits(scheduler, history);
     compensations = new CompensationStack();
     if (history.getCompensationReason() == null) {
-      scheduler.setWaitListener(compensations::dropCompletedEffects);
+      scheduler.setWaitListener(this::prepareWait);
+    }
+  }
+
+  private void prepareWait() {
+    compensations.dropCompletedEffects();
+    UpdateWaits updateWaits = signalWaits.findUpdateWaits();
+    if (updateWaits != null) {
+      updateWaits.closeAbandonedNames();
     }
   }
 

@@ -11,6 +11,7 @@ import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.UpdateAnswered;
 import dev.baton.protocol.WaitWithdrawal;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.sdk.mapping.ValueMapping;
@@ -88,11 +89,23 @@ final class UpdateBuffer {
   }
 
   void addWithdrawal(int stepCount, WaitWithdrawal withdrawal) {
-    if (byteCount + withdrawal.getSerializedSize() > Limits.MAX_UPDATE_BYTES) {
+    reserveBytes(stepCount, withdrawal.getSerializedSize()).addWithdrawnWaits(withdrawal);
+  }
+
+  void addAnswer(int stepCount, UpdateAnswered answer) {
+    reserveBytes(stepCount, answer.getSerializedSize()).addUpdateAnswers(answer);
+  }
+
+  void addClosedName(int stepCount, String updateName) {
+    openUpdate(stepCount).addClosedUpdateNames(updateName);
+  }
+
+  private TaskUpdate.Builder reserveBytes(int stepCount, int addedBytes) {
+    if (byteCount + addedBytes > Limits.MAX_UPDATE_BYTES) {
       flush();
     }
-    openUpdate(stepCount).addWithdrawnWaits(withdrawal);
-    byteCount += withdrawal.getSerializedSize();
+    byteCount += addedBytes;
+    return openUpdate(stepCount);
   }
 
   void putLabel(int stepCount, String key, String value) {
@@ -141,7 +154,7 @@ final class UpdateBuffer {
 
   void dropSteps() {
     if (update != null) {
-      update.clearSteps().clearWithdrawnWaits();
+      update.clearSteps().clearWithdrawnWaits().clearUpdateAnswers().clearClosedUpdateNames();
     }
   }
 

@@ -9,6 +9,7 @@ import dev.baton.server.http.endpoint.ResendEndpoints;
 import dev.baton.server.http.endpoint.ShardClient;
 import dev.baton.server.http.endpoint.TaskCommandEndpoints;
 import dev.baton.server.http.endpoint.TaskWaits;
+import dev.baton.server.http.endpoint.UpdateEndpoint;
 import dev.baton.server.http.exchange.AccessControl;
 import dev.baton.server.http.exchange.ConnectionGuard;
 import dev.baton.server.http.exchange.ErrorCounters;
@@ -83,7 +84,8 @@ public final class HttpApi {
             reads,
             ReadEndpoints.createEndpoints(redactedShards, waits, () -> providerNames));
     routes.addTaskRoutes(
-        new TaskCommandEndpoints(shards, backend.gateway(), backend.startTracer()));
+        new TaskCommandEndpoints(shards, backend.gateway(), backend.startTracer()),
+        new UpdateEndpoint(shards, waits));
     routes.addBulkRoutes(new BulkTaskEndpoints(shards));
     routes.addEffectRoutes(reads.effects(), new ResendEndpoints(shards));
     routes.addProviderRoutes(reads.providers());

@@ -32,6 +32,7 @@ import dev.baton.server.http.endpoint.ProviderEndpoints;
 import dev.baton.server.http.endpoint.ResendEndpoints;
 import dev.baton.server.http.endpoint.TaskCommandEndpoints;
 import dev.baton.server.http.endpoint.TokenEndpoint;
+import dev.baton.server.http.endpoint.UpdateEndpoint;
 import dev.baton.server.http.exchange.ApiException;
 import dev.baton.server.http.exchange.ApiResponse;
 import dev.baton.server.http.exchange.ErrorCode;
@@ -75,13 +76,17 @@ final class RouteTable {
     this.pipeline = pipeline;
   }
 
-  void addTaskRoutes(TaskCommandEndpoints commands) {
+  void addTaskRoutes(TaskCommandEndpoints commands, UpdateEndpoint updates) {
     addHandler(
         PUT, "/v1/tasks/:id", pipeline.createHandler(TASK_WRITERS, START, commands::startTask));
     addRead("/v1/tasks/:id", TASK_READERS, reads -> reads.tasks()::getStatus);
     var signalHandler = pipeline.createHandler(TASK_WRITERS, SIGNAL, commands::signalTask);
     addHandler(PUT, "/v1/tasks/:id/signals/:name", signalHandler);
     addHandler(PUT, "/v1/tasks/:id/signals/:name/:signal_id", signalHandler);
+    addHandler(
+        PUT,
+        "/v1/tasks/:id/updates/:name/:update_id",
+        pipeline.createHandler(TASK_WRITERS, SIGNAL, updates::updateTask));
     addEndpoint(POST, "/v1/tasks/:id/cancel", TASK_WRITERS, commands::cancelTask);
     addEndpoint(POST, "/v1/tasks/:id/retry", OPERATORS, commands::retryTask);
     addEndpoint(POST, "/v1/tasks/:id/terminate", OPERATORS, commands::terminateTask);

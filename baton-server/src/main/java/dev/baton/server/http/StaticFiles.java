@@ -41,7 +41,8 @@ final class StaticFiles {
           "task-actions.js",
           "task-list.js",
           "task.js",
-          "timeline.js");
+          "timeline.js",
+          "update.js");
 
   private StaticFiles() {}
 

@@ -41,11 +41,13 @@ public record RedactingRouter(ShardRouter delegate) implements ShardRouter {
           .putAll("SignalReceived", "name", "signal_id")
           .putAll("StepDefinition", "name", "signal_name", "compensated_step_name")
           .putAll("StepId", "task_id")
+          .putAll("StepResult", "update_id")
           .putAll("StepScheduled", "effect_key")
           .putAll("TaskPage", "next_cursor")
           .putAll("TaskSpecification", "type", "trace_parent")
           .putAll("TaskSummary", "task_id", "type", "cursor")
           .putAll("TaskType", "name")
+          .putAll("UpdateAnswered", "name", "update_id")
           .build();
 
   @Override

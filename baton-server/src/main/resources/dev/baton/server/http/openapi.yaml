@@ -142,6 +142,28 @@ paths:
           description: The same value was already saved.
           content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/updates/{name}/{update_id}:
+    put:
+      operationId: updateTask
+      tags: [tasks]
+      summary: Sends an update, and returns the task's answer. A repeat gets the same answer.
+      x-roles: [client, operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+        - $ref: "#/components/parameters/Name"
+        - {name: update_id, in: path, required: true, schema: {type: string}}
+        - {name: wait, in: query, description: "How long to wait for the answer, up to 60s.", schema: {type: string, default: 10s}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {}}}
+      responses:
+        "200":
+          description: The task's answer is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UpdateReply"}}}
+        "202":
+          description: The update is saved and has no answer yet. Repeat the request.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UpdateReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tasks/{id}/cancel:
     post:
       operationId: cancelTask
@@ -672,7 +694,7 @@ components:
       enum: [running, suspended, compensating, completed, failed, cancelled, compensation_failed]
     StepKind:
       type: string
-      enum: [effect, query, local, sleep, signal]
+      enum: [effect, query, local, sleep, signal, update]
     StepState:
       type: string
       enum: [pending, accepted, unresolved, completed]
@@ -871,8 +893,17 @@ components:
         conflicted: {type: boolean}
         compensated_step: {type: string, description: The step that this compensation reverses.}
         discarded: {type: boolean}
+        update: {type: string}
+        reply: {$ref: "#/components/schemas/UpdateReply"}
         resolved_by: {$ref: "#/components/schemas/Attribution"}
         result: {$ref: "#/components/schemas/StepResult"}
+    UpdateReply:
+      type: object
+      required: [state]
+      properties:
+        state: {type: string, enum: [pending, completed, rejected]}
+        result: {description: Any JSON value., nullable: true}
+        reason: {type: string, description: Of a rejection. The request itself gets it as 422 UPDATE_REJECTED.}
     StepResult:
       type: object
       required: [outcome]
@@ -885,6 +916,7 @@ components:
         body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
         body_omitted: {type: boolean}
         headers: {type: object, additionalProperties: {type: string}, description: The reply headers that the request named.}
+        update_id: {type: string}
         value: {description: Any JSON value., nullable: true}
     Event:
       type: object
@@ -913,6 +945,9 @@ components:
         headers: {type: object, additionalProperties: {type: string}}
         signal: {type: string}
         signal_id: {type: string}
+        update: {type: string}
+        update_id: {type: string}
+        reply: {$ref: "#/components/schemas/UpdateReply"}
         duration_ms: {type: integer, format: int64}
         compensation: {type: boolean}
         state: {type: string, description: A StepState or a TaskState.}

@@ -41,6 +41,7 @@ class AuthorizationTest {
       GET /v1/tasks/{id}/history client viewer operator
       PUT /v1/tasks/{id}/signals/{name} client operator
       PUT /v1/tasks/{id}/signals/{name}/{signal_id} client operator
+      PUT /v1/tasks/{id}/updates/{name}/{update_id} client operator
       POST /v1/tasks/{id}/cancel client operator
       POST /v1/tasks/{id}/retry operator
       POST /v1/tasks/{id}/terminate operator

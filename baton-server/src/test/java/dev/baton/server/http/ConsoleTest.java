@@ -16,6 +16,7 @@ import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.ShardSummary;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.UpdateRules;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import java.net.URLEncoder;
@@ -139,6 +140,23 @@ class ConsoleTest {
             command ->
                 command.getResendEffect().hasAttempt()
                     && !command.getResendEffect().getSenderOff());
+  }
+
+  @Test
+  void sendsAnUpdateAndShowsItsRejection() throws Exception {
+
+    api.cluster.updateReply = UpdateRules.buildRejection("<b>ticketed</b>");
+    openTask(api);
+    browser.clickLabel("Update task");
+    browser.typeText("dialog [name=update]", "change");
+    browser.typeText("dialog [name=value]", "19.90");
+
+    browser.clickLabel("Confirm");
+
+    browser.waitForText("UPDATE_REJECTED: <b>ticketed</b>");
+    assertThat(api.cluster.commands.getLast().getSignalTask().getIsUpdate()).isTrue();
+    assertThat(api.cluster.commands.getLast().getSignalTask().getValue().toStringUtf8())
+        .isEqualTo("19.90");
   }
 
   @Test

@@ -20,6 +20,7 @@ import dev.baton.protocol.StepId;
 import dev.baton.protocol.StopPage;
 import dev.baton.protocol.TaskPage;
 import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.UpdateReply;
 import dev.baton.server.cluster.ClusterMonitor;
 import dev.baton.server.cluster.ClusterStatus;
 import dev.baton.server.routing.ShardRouter;
@@ -64,6 +65,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   volatile ShardSummary summaryFields = ShardSummary.getDefaultInstance();
   volatile Supplier<ClusterStatus> statusSource = Samples::createStatusWithoutRegionC;
   volatile boolean dropsQueries;
+  volatile UpdateReply updateReply = UpdateReply.getDefaultInstance();
 
   @Override
   public void submitCommand(int shard, Command command, Consumer<CommandResult> callback) {
@@ -71,7 +73,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
     lastCommandShard = shard;
     ResultCode code =
         unreachableShards.contains(shard) ? ResultCode.RESULT_CODE_NO_QUORUM : commandCode;
-    callback.accept(CommandResult.newBuilder().setCode(code).build());
+    callback.accept(CommandResult.newBuilder().setCode(code).setUpdateReply(updateReply).build());
   }
 
   @Override

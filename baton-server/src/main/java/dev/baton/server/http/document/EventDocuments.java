@@ -9,6 +9,7 @@ import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepScheduled;
 import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.UpdateReply;
 import java.io.IOException;
 import java.util.stream.Collectors;
 
@@ -37,6 +38,16 @@ public final class EventDocuments {
         json.writeStringField("signal", event.getSignalReceived().getName());
         json.writeOptionalText("signal_id", event.getSignalReceived().getSignalId());
       }
+      case UPDATE_RECEIVED -> {
+        json.writeStringField("update", event.getUpdateReceived().getName());
+        json.writeStringField("update_id", event.getUpdateReceived().getSignalId());
+      }
+      case UPDATE_ANSWERED -> {
+        json.writeStringField("update", event.getUpdateAnswered().getName());
+        json.writeStringField("update_id", event.getUpdateAnswered().getUpdateId());
+        json.writeFieldName("reply");
+        writeReplyObject(json, event.getUpdateAnswered().getReply(), includePayloads);
+      }
       case CANCEL_REQUESTED -> {
         json.writeBooleanField("timed_out", event.getCancelRequested().getTimedOut());
         json.writeAttribution("requested_by", event.getCancelRequested().getAttribution());
@@ -57,6 +68,23 @@ public final class EventDocuments {
     }
   }
 
+  public static void writeUpdateReply(JsonOutput json, UpdateReply reply, boolean includePayloads)
+      throws IOException {
+    json.writeStringField("state", reply.getRejected() ? "rejected" : "completed");
+    if (includePayloads && reply.getRejected()) {
+      json.writeStringField("reason", reply.getValue().toStringUtf8());
+    } else if (includePayloads) {
+      json.writePayload("result", reply.getValue());
+    }
+  }
+
+  static void writeReplyObject(JsonOutput json, UpdateReply reply, boolean includePayloads)
+      throws IOException {
+    json.writeStartObject();
+    writeUpdateReply(json, reply, includePayloads);
+    json.writeEndObject();
+  }
+
   /** Returns a negative value for an event that concerns no step. */
   public static int getStepIndex(HistoryEvent event) {
     return switch (event.getKindCase()) {
@@ -65,6 +93,10 @@ public final class EventDocuments {
       case EFFECT_PROGRESSED -> event.getEffectProgressed().getStepIndex();
       case EFFECT_CONFLICTED -> event.getEffectConflicted().getStepIndex();
       case WAIT_WITHDRAWN -> event.getWaitWithdrawn().getStepIndex();
+      case UPDATE_ANSWERED ->
+          event.getUpdateAnswered().hasStepIndex()
+              ? event.getUpdateAnswered().getStepIndex()
+              : NO_STEP;
       default -> NO_STEP;
     };
   }

@@ -8,6 +8,7 @@ import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.StepRules;
 import dev.baton.protocol.StepScheduled;
@@ -22,6 +23,7 @@ final class StepFields {
   private static final SerializableString METHOD = new SerializedString("method");
   private static final SerializableString PATH = new SerializedString("path");
   private static final SerializableString SIGNAL = new SerializedString("signal");
+  private static final SerializableString UPDATE = new SerializedString("update");
   private static final SerializableString OUTCOME = new SerializedString("outcome");
 
   private StepFields() {}
@@ -35,7 +37,9 @@ final class StepFields {
     json.writeOptionalText(PROVIDER, request.getProvider());
     json.writeOptionalText(METHOD, request.getMethod());
     json.writeOptionalText(PATH, request.getPath());
-    json.writeOptionalText(SIGNAL, definition.getSignalName());
+    json.writeOptionalText(
+        definition.getKind() == StepKind.STEP_KIND_UPDATE ? UPDATE : SIGNAL,
+        definition.getSignalName());
     if (definition.hasDurationMillis()) {
       json.writeNumberField("duration_ms", definition.getDurationMillis());
     }
@@ -56,6 +60,7 @@ final class StepFields {
       json.writeStringField(
           "interruption", EnumNames.INTERRUPTIONS.getName(result.getInterruption()));
     }
+    json.writeOptionalText("update_id", result.getUpdateId());
     writeResponse(json, result.getResponse(), includePayloads);
     if (includePayloads) {
       json.writePayload("value", result.getValue());

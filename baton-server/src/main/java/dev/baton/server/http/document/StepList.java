@@ -3,6 +3,7 @@ package dev.baton.server.http.document;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.UpdateReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -24,6 +25,8 @@ record StepList(boolean includePayloads, List<Entry> entries) {
   private static final ByteString DISCARDED_PREFIX =
       ByteString.copyFromUtf8("{\"discarded\":true,");
 
+  private static final ByteString REPLY_FIELD = ByteString.copyFromUtf8(",\"reply\":");
+  private static final ByteString OBJECT_END = ByteString.copyFromUtf8("}");
   private static final String RESULT_FIELD = ",\"result\":";
   private static final String WITHDRAWN_RESULT =
       "{\"outcome\":\"not_applied\",\"interruption\":\"withdrawn\"}";
@@ -107,11 +110,23 @@ record StepList(boolean includePayloads, List<Entry> entries) {
           new Completed(object, !event.getEffectConflicted().getAcknowledged());
       case Completed(ByteString object, _) when event.hasWaitWithdrawn() ->
           new Completed(markWithdrawn(object), false);
+      case Completed(ByteString object, _) when event.hasUpdateAnswered() ->
+          new Completed(addReply(object, event.getUpdateAnswered().getReply(), json), false);
       case Completed completed -> completed;
     };
   }
 
-  /** The result is a step's last field, and a JSON string cannot contain its unescaped name. */
+  private ByteString addReply(ByteString object, UpdateReply reply, JsonOutput json)
+      throws IOException {
+    return ByteString.copyFrom(
+        List.of(
+            object.substring(0, object.size() - 1),
+            REPLY_FIELD,
+            json.renderValue(_ -> EventDocuments.writeReplyObject(json, reply, includePayloads)),
+            OBJECT_END));
+  }
+
+  /** Only a reply follows a step's result, and a JSON string cannot contain its unescaped name. */
   private static ByteString markWithdrawn(ByteString object) {
     String json = object.toStringUtf8();
     return ByteString.copyFromUtf8(

@@ -75,14 +75,19 @@ public final class ShardClient {
   }
 
   Future<Boolean> submitCommand(int shard, Command command) {
+    return submitForResult(shard, command)
+        .map(result -> result.getCode() == ResultCode.RESULT_CODE_DUPLICATE);
+  }
+
+  /** Yields a result whose code is OK or DUPLICATE. */
+  Future<CommandResult> submitForResult(int shard, Command command) {
     var reply = new CompletableFuture<CommandResult>();
     router.submitCommand(shard, command, reply::complete);
     return Future.fromCompletionStage(reply, Vertx.currentContext())
         .map(
             result ->
                 switch (result.getCode()) {
-                  case RESULT_CODE_OK -> false;
-                  case RESULT_CODE_DUPLICATE -> true;
+                  case RESULT_CODE_OK, RESULT_CODE_DUPLICATE -> result;
                   default -> throw convertRefusal(result.getCode(), result.getMessage());
                 });
   }
@@ -152,7 +157,7 @@ public final class ShardClient {
         Query.newBuilder().setFindStart(start.toBuilder().clearSpecification()));
   }
 
-  private int getShard(String taskId) {
+  int getShard(String taskId) {
     return TaskHash.getShard(TaskHash.computeSlot(taskId), shardCount);
   }
 
@@ -169,6 +174,7 @@ public final class ShardClient {
           case RESULT_CODE_OVERLOADED -> ErrorCode.OVERLOADED;
           case RESULT_CODE_TASK_NOT_FOUND -> ErrorCode.TASK_NOT_FOUND;
           case RESULT_CODE_TASK_ID_CONFLICT -> ErrorCode.TASK_ID_CONFLICT;
+          case RESULT_CODE_UPDATE_CONFLICT -> ErrorCode.UPDATE_CONFLICT;
           case RESULT_CODE_SIGNAL_CONFLICT -> ErrorCode.SIGNAL_CONFLICT;
           case RESULT_CODE_INVALID_TASK_STATE, RESULT_CODE_STALE_COMMAND ->
               ErrorCode.INVALID_TASK_STATE;

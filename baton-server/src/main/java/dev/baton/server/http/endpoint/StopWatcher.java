@@ -13,6 +13,8 @@ import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.StopPage;
 import dev.baton.server.http.exchange.ApiException;
 import dev.baton.server.routing.ShardRouter;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -54,9 +56,9 @@ final class StopWatcher {
     this.shard = shard;
   }
 
-  void addSubscriber(int taskSlot, Subscriber subscriber) {
+  void addSubscriber(List<Integer> slots, Subscriber subscriber) {
     synchronized (this) {
-      subscribersBySlot.put(taskSlot, subscriber);
+      slots.forEach(slot -> subscribersBySlot.put(slot, subscriber));
       if (position.hasAfterIndex()) {
         subscriber.scheduleCheck(0);
       }
@@ -69,8 +71,8 @@ final class StopWatcher {
     sendQuery();
   }
 
-  synchronized void removeSubscriber(int taskSlot, Subscriber subscriber) {
-    subscribersBySlot.remove(taskSlot, subscriber);
+  synchronized void removeSubscriber(List<Integer> slots, Subscriber subscriber) {
+    slots.forEach(slot -> subscribersBySlot.remove(slot, subscriber));
   }
 
   private void sendQuery() {
@@ -106,7 +108,7 @@ final class StopWatcher {
     if (page.getHasGap() || !position.hasAfterIndex()) {
       long maxDelayMillis =
           page.getHasGap() ? (long) GAP_DELAY_MILLIS_PER_SUBSCRIBER * subscribersBySlot.size() : 0;
-      for (Subscriber subscriber : subscribersBySlot.values()) {
+      for (Subscriber subscriber : Set.copyOf(subscribersBySlot.values())) {
         subscriber.scheduleCheck(ThreadLocalRandom.current().nextLong(maxDelayMillis + 1));
       }
     } else {

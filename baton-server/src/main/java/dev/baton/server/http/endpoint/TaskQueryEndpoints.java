@@ -9,7 +9,6 @@ import dev.baton.protocol.TaskFilter;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskSummary;
 import dev.baton.server.http.document.TaskDocuments;
-import dev.baton.server.http.exchange.ApiException;
 import dev.baton.server.http.exchange.ApiRequest;
 import dev.baton.server.http.exchange.ApiResponse;
 import dev.baton.server.http.exchange.Offloading;
@@ -17,6 +16,7 @@ import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The requests that read tasks. */
@@ -30,9 +30,6 @@ public final class TaskQueryEndpoints {
           TaskSummary::getCursor,
           Comparator.comparingLong(TaskSummary::getStartedAtMillis).reversed(),
           TaskDocuments::writeSummary);
-
-  /** Below the idle timeout of a connection. */
-  private static final Duration MAX_WAIT = Duration.ofSeconds(60);
 
   private final ShardClient shards;
   private final TaskWaits waits;
@@ -48,12 +45,12 @@ public final class TaskQueryEndpoints {
     String taskId = request.getPathParameter("id");
     shards.addShardHint(request);
     boolean includePayloads = request.includesPayloads();
-    Duration timeout = parseWait(request.getQueryValue("wait", ""));
+    Duration timeout = TaskWaits.parseTimeout(request.getQueryValue("wait", "0s"));
     if (timeout.isZero()) {
       return readStatus(request, taskId, includePayloads);
     }
     return waits
-        .awaitStop(request, taskId, timeout, () -> checkHasStopped(request, taskId))
+        .awaitStop(request, taskId, List.of(), timeout, () -> checkHasStopped(request, taskId))
         .compose(
             _ -> {
               request.checkToken();
@@ -78,15 +75,6 @@ public final class TaskQueryEndpoints {
     return new HistoryPager(shards, request.getMemory(), read, /* allowStale= */ false)
         .collectPages(_ -> Future.succeededFuture(), () -> 0)
         .map(task -> !TaskDocuments.isActive(task.getSummary()));
-  }
-
-  private static Duration parseWait(String text) {
-    Duration timeout = text.isEmpty() ? Duration.ZERO : ApiRequest.parseDuration("wait", text);
-    if (timeout.compareTo(MAX_WAIT) > 0) {
-      throw ApiException.rejectRequest(
-          "wait=%s must be at most %ds".formatted(text, MAX_WAIT.toSeconds()));
-    }
-    return timeout;
   }
 
   /** Concatenated Protobuf messages are one message, here a {@link TaskSnapshot}. */

@@ -1,5 +1,6 @@
 package dev.baton.server.http.endpoint;
 
+import com.google.common.collect.ImmutableList;
 import dev.baton.protocol.TaskHash;
 import dev.baton.server.http.exchange.ApiException;
 import dev.baton.server.http.exchange.ApiRequest;
@@ -20,6 +21,9 @@ import java.util.stream.IntStream;
  * The requests of one server that wait until their tasks stop. See journal/waiting-for-results.md.
  */
 public final class TaskWaits {
+  /** Below the idle timeout of a connection. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(60);
+
   private final List<StopWatcher> watchers;
   private final HttpLimits limits;
   private final Semaphore permits;
@@ -33,12 +37,25 @@ public final class TaskWaits {
     connectionPermits = new Semaphore(limits.getMaxWaitingConnectionCount());
   }
 
+  static Duration parseTimeout(String text) {
+    Duration timeout = ApiRequest.parseDuration("wait", text);
+    if (timeout.compareTo(MAX_WAIT) > 0) {
+      throw ApiException.rejectRequest(
+          "wait=%s must be at most %ds".formatted(text, MAX_WAIT.toSeconds()));
+    }
+    return timeout;
+  }
+
   /**
    * Succeeds once {@code stopCheck}, which must read linearizably, has yielded true, or at the
-   * timeout.
+   * timeout. It runs after each stop of the task, and after the answers with {@code answerSlots}.
    */
   Future<Void> awaitStop(
-      ApiRequest request, String taskId, Duration timeout, Supplier<Future<Boolean>> stopCheck) {
+      ApiRequest request,
+      String taskId,
+      List<Integer> answerSlots,
+      Duration timeout,
+      Supplier<Future<Boolean>> stopCheck) {
     int connectionCount = request.occupiesConnection() ? 1 : 0;
     acquirePermits(connectionCount);
     int taskSlot = TaskHash.computeSlot(taskId);
@@ -48,13 +65,15 @@ public final class TaskWaits {
     long timerId = vertx.setTimer(timeout.toMillis(), _ -> wait.result.tryComplete());
     request.addEndListener(
         () -> wait.result.tryFail(ApiException.rejectRequest("The client has disconnected")));
-    watcher.addSubscriber(taskSlot, wait);
+    List<Integer> slots =
+        ImmutableList.<Integer>builder().add(taskSlot).addAll(answerSlots).build();
+    watcher.addSubscriber(slots, wait);
     return wait.result
         .future()
         .andThen(
             _ -> {
               vertx.cancelTimer(timerId);
-              watcher.removeSubscriber(taskSlot, wait);
+              watcher.removeSubscriber(slots, wait);
               permits.release();
               connectionPermits.release(connectionCount);
             });

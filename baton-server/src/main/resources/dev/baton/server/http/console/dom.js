@@ -8,6 +8,7 @@ const STATES_BY_TONE = {
     "compensating",
     "cancelled",
     "declined",
+    "rejected",
     "not_applied",
     "degraded",
     "draining",

@@ -17,6 +17,7 @@ import { createPreviewTable } from "./paged-table.js";
 import { openReleaseDialog } from "./release.js";
 import { isPermitted } from "./session.js";
 import { formatRequest, renderResult, renderStepState } from "./timeline.js";
+import { openUpdateDialog } from "./update.js";
 
 const ACTIONS = [
   {
@@ -24,6 +25,12 @@ const ACTIONS = [
     operationId: "signalTask",
     states: ["running", "suspended", "compensating"],
     openDialog: openSignalDialog,
+  },
+  {
+    label: "Update task",
+    operationId: "updateTask",
+    states: ["running"],
+    openDialog: openUpdateDialog,
   },
   {
     label: "Cancel task",

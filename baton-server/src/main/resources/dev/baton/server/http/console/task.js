@@ -26,7 +26,7 @@ function createStepColumns(taskId) {
     Outcome: (step) =>
       step.state === "unresolved" && step.effect_key
         ? createResolveButton("Resolve", [convertStepToEffect(taskId, step)])
-        : renderResult(step.result),
+        : [renderResult(step.result), step.reply && [" answer: ", createBadge(step.reply.state)]],
     Attempts: (step) => step.attempt_count,
     "Effect key": (step) => step.effect_key && createEffectLink(step.effect_key),
   };

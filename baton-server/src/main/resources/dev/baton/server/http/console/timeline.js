@@ -5,7 +5,7 @@ import { PagedTable } from "./paged-table.js";
 import { mayReadPayloads } from "./session.js";
 
 const EVENTS_PER_PAGE = 200;
-const PAYLOAD_FIELDS = ["input", "body", "value"];
+const PAYLOAD_FIELDS = ["input", "body", "value", "reply"];
 const PAYLOAD_LABELS = {
   started: () => "input",
   step_scheduled: (event) => event.provider && "request",
@@ -13,6 +13,7 @@ const PAYLOAD_LABELS = {
   effect_progressed: (event) => event.state === "accepted" && "reply",
   state_changed: (event) => event.state === "completed" && "result",
   effect_conflicted: (event) => !event.acknowledged && "reply",
+  update_answered: () => "answer",
 };
 const DESCRIPTIONS = {
   started: (event) => `type ${event.type}`,
@@ -28,6 +29,8 @@ const DESCRIPTIONS = {
     event.resent_by && ". An operator has it sent again.",
   ],
   signal_received: (event) => [event.signal, event.signal_id && ` (${event.signal_id})`],
+  update_received: (event) => `${event.update} (${event.update_id})`,
+  update_answered: (event) => [createBadge(event.reply.state), ` ${event.update} (${event.update_id})`],
   cancel_requested: (event) => event.timed_out && "The task's timeout expired.",
   state_changed: renderStepState,
   compensation_skipped: (event) => `Step ${event.compensated_step} was reversed by hand.`,
@@ -40,7 +43,7 @@ const DESCRIPTIONS = {
 
 export function formatRequest(step) {
   const duration = step.duration_ms !== undefined && `${step.duration_ms} ms`;
-  return [step.provider ?? step.kind, step.method, step.path, step.signal, duration]
+  return [step.provider ?? step.kind, step.method, step.path, step.signal ?? step.update, duration]
     .filter(Boolean)
     .join(" ");
 }
