@@ -44,8 +44,8 @@ The failover after 2.5 s remains and needs no budget, so an empty budget gives t
 
 Two fixes of 0.1.0 predate the merge of this design, and are now rules of `FailoverRequest`.
 
-- **[A slow upload](T-slow-upload.md).** A body over 64 KiB is never hedged, because a hedge after 200 ms would share the uplink with almost every such upload. Its server's `/readyz` is read
+- **[A slow upload](bugs/T-slow-upload.md).** A body over 64 KiB is never hedged, because a hedge after 200 ms would share the uplink with almost every such upload. Its server's `/readyz` is read
   1 s after the last progress, and must answer within 1.5 s as before. That is a check about every second, where 0.1.0 sent one every 2.5 s.
-- **[Retry-After](T-client-retry-after.md).** 86bc872 kept one delay for the whole round. It is kept for each server, and no hedge is spent if no other server may be tried.
+- **[Retry-After](bugs/T-client-retry-after.md).** 86bc872 kept one delay for the whole round. It is kept for each server, and no hedge is spent if no other server may be tried.
 
 The test of the upload had been shortened to 4 s, which a client that defers only once also passes. The HTTP test now withholds the reply until the sixth check, and a simulated one uploads for 19.9 s.

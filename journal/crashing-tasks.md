@@ -54,7 +54,7 @@ Single runs on two shared cores:
 
 In the last test two correct tasks reached a count of four, and completed in their last run.
 
-**Limits.** [K51](K51.md) carries the counts to the next leader. A steady supply of new crashing tasks keeps crashing workers, and can
+**Limits.** [K51](bugs/K51.md) carries the counts to the next leader. A steady supply of new crashing tasks keeps crashing workers, and can
 get a correct task suspended, which a retry undoes. Local steps that outlast the interval between losses escape the bound on each count:
 they restart at 16 a second after two losses, and at one a second after three.
 
@@ -62,5 +62,5 @@ they restart at 16 a second after two losses, and at one a second after three.
 
 Virtual threads are not preempted, so as many spinning tasks as cores stop all others, while the session's platform threads
 keep the lease alive. A custom scheduler needs JDK internals, and exiting the process would punish every task for one slow
-computation. A watchdog instead adds one carrier thread for each occupied one, as [K51](K51.md) describes, and
+computation. A watchdog instead adds one carrier thread for each occupied one, as [K51](bugs/K51.md) describes, and
 suspends the task after a minute. It counts its own ticks, so a paused process suspends nothing.

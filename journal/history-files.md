@@ -80,14 +80,14 @@ So the target for disk writes is missed, at 2.3. [Compressing the log](log-compr
 | Subject | Now | Why |
 |---|---|---|
 | A checkpoint whose sender does not know the receiver's last finished task | One batch deletes all chunk lists, and makes each file garbage as a whole | Their instances may have been used again. A garbage range for each chunk would be a batch of several hundred MB at full size. Deleting the directory would not be atomic. |
-| The copy of a history | In pages of 2 MiB, which the backfill and the repair share | [N45](N45.md). A repair asks only for the damaged chunk's events. |
-| A known damaged chunk | The replica does not report a complete history | Otherwise a move could delete the only intact copy ([N2](N2.md)). |
+| The copy of a history | In pages of 2 MiB, which the backfill and the repair share | [N45](bugs/N45.md). A repair asks only for the damaged chunk's events. |
+| A known damaged chunk | The replica does not report a complete history | Otherwise a move could delete the only intact copy ([N2](bugs/N2.md)). |
 | Damage in a file | The replica scans all chunk lists for the other chunks of that file | With one repair for each read that failed, `FileDamageTest` did not get a deleted file back within a minute. An index of chunks by file would cost every write. |
 | The newest file after a restart | It is continued only if its header is intact and it has not been rewritten | Chunks that were appended behind a corrupt header were unreadable, and so were their repairs. |
 | An event that an old store holds ahead of its state | An append deletes it | Reads preferred the old layout, so after an accepted loss they would have returned the lost event. |
 | The age of the entries that are retained for a peer | The log's last index at each pass, not its position | The log copies retained entries to its end, which renews their position. |
 | A peer's copy of the state | The sender saves first, and waits at most 1 s for that | The store is up to 20 s behind apply. A blocked shard thread must not prevent the copy of an older state. |
-| Atomic flushes | [Checked at each open](T-partial-flush.md) | |
+| Atomic flushes | [Checked at each open](bugs/T-partial-flush.md) | |
 
 A store of 903 MiB that 0.1.0 had written, with 600,000 events, migrated in 7 s without the pauses between batches, and had at most 1,182 MiB meanwhile.
 In a second run the process was halted four times. After each start, every event was there with its bytes.

@@ -1,4 +1,4 @@
-This ships. The HTTP API also keeps the fixes of [K25](K25.md) and [N30](N30.md): its threads for large documents are limited by the heap, and results other than history pages count toward a budget while they wait for an event loop. Unsaved replies are limited by the gateway's memory for replies, not for each task. The figures were measured on commit 86bc872.
+This ships. The HTTP API also keeps the fixes of [K25](bugs/K25.md) and [N30](bugs/N30.md): its threads for large documents are limited by the heap, and results other than history pages count toward a budget while they wait for an event loop. Unsaved replies are limited by the gateway's memory for replies, not for each task. The figures were measured on commit 86bc872.
 
 # Every read of a history has a limit in bytes
 

@@ -2,8 +2,8 @@
 
 ## Problem
 
-A call could arrive for as long as the kernel retransmitted it ([K46](K46.md)), so no wait made `not_applied` safe. Only PINGs showed a lost HTTP/2 connection, and servers limit them ([K28](K28.md)).
-A connection without a PING left was therefore avoided, with exceptions for a full pool and for a provider that refuses connections ([T-provider-connection-limit](T-provider-connection-limit.md)).
+A call could arrive for as long as the kernel retransmitted it ([K46](bugs/K46.md)), so no wait made `not_applied` safe. Only PINGs showed a lost HTTP/2 connection, and servers limit them ([K28](bugs/K28.md)).
+A connection without a PING left was therefore avoided, with exceptions for a full pool and for a provider that refuses connections ([T-provider-connection-limit](bugs/T-provider-connection-limit.md)).
 
 ## Decision
 
@@ -28,14 +28,14 @@ One byte was written on loopback to a socket that dropped its packets, and the s
 | Mechanism | Why the kernel does not replace it |
 |---|---|
 | Two PINGs between replies, and probe handshakes | A TCP proxy acknowledges the packets of a path that is dead behind it. An egress proxy and many load balancers are such proxies, and `ConnectionFailureTest` has two such cases. |
-| One stream reset for eight replies | It frees the provider's stream slots ([T-abandoned-streams](T-abandoned-streams.md)), on a connection that works. |
+| One stream reset for eight replies | It frees the provider's stream slots ([T-abandoned-streams](bugs/T-abandoned-streams.md)), on a connection that works. |
 | `SO_LINGER=0` | It discards a killed server's calls at once, where the timeout would allow 10 s. |
 
 ## Cost
 
 - A provider that leaves its receive buffer full for 10 s loses the connection, although `request_timeout` is longer.
 - If a connection is lost behind a TCP proxy after its second PING, and others work, it takes calls until one times out, at most 128 that cannot be resent. Before, that needed a full pool.
-  [An empty SETTINGS frame](T-provider-connection-limit.md) has since closed that gap.
+  [An empty SETTINGS frame](bugs/T-provider-connection-limit.md) has since closed that gap.
 - Keep-alive ends a lost idle connection after 10 s, instead of 6 s on HTTP/2 and 12 s on HTTP/1.1.
 
 ## Tests

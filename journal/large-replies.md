@@ -1,10 +1,10 @@
 # A reply over the payload limit
 
-**Problem.** A reservation's reply of 2.2 MB lost its whole body, and with it the ID that its cancellation needed ([K45](K45.md)).
+**Problem.** A reservation's reply of 2.2 MB lost its whole body, and with it the ID that its cancellation needed ([K45](bugs/K45.md)).
 
 | Option | Why not |
 |---|---|
-| A higher payload limit | Moves the boundary, and replies of 2 MiB already [cause elections](K49-elections.md) |
+| A higher payload limit | Moves the boundary, and replies of 2 MiB already [cause elections](bugs/K49-elections.md) |
 | The request names the values to keep | A plan could, but code declares only a type, and a default must be safe |
 | Omit large values silently | Code would read a voucher as null |
 | **Save the JSON with a marker in place of each large value** | Chosen |

@@ -28,7 +28,7 @@ The native source of this version was not read. The checks are the project's wik
 
 | Assumption | Evidence | Result |
 |---|---|---|
-| Without a write-ahead log, all keyspaces recover to the same write | With `atomic_flush`, a flush is all or nothing and never splits a batch. A manual flush must name every column family, and does. `RocksStateStoreTest` | Not after [a torn MANIFEST](T-partial-flush.md). **Fixed.** |
+| Without a write-ahead log, all keyspaces recover to the same write | With `atomic_flush`, a flush is all or nothing and never splits a batch. A manual flush must name every column family, and does. `RocksStateStoreTest` | Not after [a torn MANIFEST](bugs/T-partial-flush.md). **Fixed.** |
 | Damage is never returned as data | `verify_checksums` and `paranoid_checks` are on. One bit was flipped at each of 535 offsets of a table, a blob file, the manifest and `CURRENT`: 521 gave `Corruption`, and 11 had no effect. | Holds |
 | A damaged store fails to open | The other 3 flips, in the manifest, silently opened the previous flush | No. `repairStore` covers that: it compares the applied index with the log's snapshot descriptor. |
 | `InvalidArgument` and `NotSupported` indicate damage | No flip gave either. An intact store with an unknown column family gives the first. | **No. Fixed.** Every replica would have deleted its intact store, for example after a downgrade. |

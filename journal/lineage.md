@@ -3,7 +3,7 @@
 ## Problem
 
 After a restore or an accepted loss, terms and indexes are used again. Release 0.1.0 inferred from loss terms, 16 term starts, log comparisons and timestamps whether a disk
-held writes that had been given up. [That evidence could be missing](T-returned-disk.md), and three separate conditions deleted a store. Empty logs also counted as a new shard, whatever had been there before.
+held writes that had been given up. [That evidence could be missing](bugs/T-returned-disk.md), and three separate conditions deleted a store. Empty logs also counted as a new shard, whatever had been there before.
 
 ## Rule
 
@@ -75,7 +75,7 @@ The reviewer had written none of the rule, but wrote its replacement. **Nobody e
 | 14 | The missed branch was forgotten 3 s after its holder's last message, so a restart of the current server freed the other two. | Reading. Seed 47 fails with a like condition. | Only the branch, or a rejoin of its holder without it, ends the state. |
 | 15 | The check ended with the start, so two servers that had never stopped kept their quorum while the current one talked to them. | Known | The rule holds at all times, and deposes a leader. |
 | 16 | **A history got a given-up event.** A store can hold events beyond its applied index. Such a store does not conflict, and supplied them to a backfill. | Reading, then `HistoryBackfillTest.copiesNoGivenUpEventBeyondAppliedIndexOfLaggingPeer`, which plants the event | After a loss, a peer supplies events only once its store has reached the requester's index. That can delay a copy by the 20 s between two saves. |
-| 17 | With dated branches, a [second cluster](N6.md) would be the later log, and stop the first. | Reasoning | The handshake refuses another cluster ID, and only assigned voters can show a missed branch. |
+| 17 | With dated branches, a [second cluster](bugs/N6.md) would be the later log, and stop the first. | Reasoning | The handshake refuses another cluster ID, and only assigned voters can show a missed branch. |
 | 18 | **A loss got no branch, and was reported with too early a term.** A lost disk returns before the first election, wins it, and is deposed after replicating only a part of its log. That part has an earlier branch, which seems to answer the loss that the other voters know of. | Simulation, seed 27820 | A follower saves the loss terms of its leader's lineage before that leader's entries. |
 
 The two sides of 13 are symmetric: one returned disk beside two current ones has the same lists. So only a clock can decide, or an operator in both cases. A wrong clock makes a single returned disk stop the shard
@@ -107,7 +107,7 @@ Two more runs failed through errors of the script. One erased two disks of a clu
 
 ## The first start
 
-Servers of one configuration file, all erased and reached by no member, have exactly the inputs of a first start ([N6](N6.md)). So only the file can make the difference, and the core cannot.
+Servers of one configuration file, all erased and reached by no member, have exactly the inputs of a first start ([N6](bugs/N6.md)). So only the file can make the difference, and the core cannot.
 What the core ensures is that creating a shard is a statement that a server saves once, and never an inference from empty logs. Two clusters that were created from one file
 have different IDs, and refuse each other's connections.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 After a region's loss, 19 of 46 unresolved calls had never arrived. `not_applied` was the only decision, and it failed and refunded 17 paid bookings. It was also accepted while the call could
-still arrive ([K46](K46.md)). After an accepted loss, a surviving task could never send again, and the cluster was reported as healthy.
+still arrive ([K46](bugs/K46.md)). After an accepted loss, a surviving task could never send again, and the cluster was reported as healthy.
 
 ## Resend
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Five classes decided handovers: a planner, a slowness detector, a hold-down, a ramp and a warm-up. A server counted as slow only after 8 s, and only while its peers were nearly idle.
-So under load it kept its shards ([K21](K21.md)): for 133 s on 18 servers, with commits of 10 s. The detector of 86bc872 [reacted in a second](slow-regions.md), but moved shards 120 times against 18, and still not when all were busy.
+So under load it kept its shards ([K21](bugs/K21.md)): for 133 s on 18 servers, with commits of 10 s. The detector of 86bc872 [reacted in a second](slow-regions.md), but moved shards 120 times against 18, and still not when all were busy.
 
 ## Design
 

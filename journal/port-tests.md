@@ -18,7 +18,7 @@
 | `CallDispatchTest.releasesReservationIfTheRequestCannotBeRead` | Expects a saved "not sent" instead of an exception from apply, because a damaged history is repaired from a peer |
 | `WorkerBacklogTest` | Starts are admitted up to a worker delay of 2,999 ms instead of 3,000 |
 | `ConnectionFailureTest`, `NginxTest` | A refused HTTP/2 stream is unknown, and is not resent |
-| `SlowCallTest.writesNoCallToConnectionWithoutPingLeft` | It required the mechanism: a further connection for every two slow calls, which `opensNoFurtherConnectionsForSlowCalls` forbids. `writesNoCallToLostConnectionWithoutPingLeft` and `writesNoCallToConnectionLostBehindProxyWithoutPingLeft` lose the connection instead, after two and seven calls and also at the connection limit, where 0.1.0 failed. [The fix](T-provider-connection-limit.md) |
+| `SlowCallTest.writesNoCallToConnectionWithoutPingLeft` | It required the mechanism: a further connection for every two slow calls, which `opensNoFurtherConnectionsForSlowCalls` forbids. `writesNoCallToLostConnectionWithoutPingLeft` and `writesNoCallToConnectionLostBehindProxyWithoutPingLeft` lose the connection instead, after two and seven calls and also at the connection limit, where 0.1.0 failed. [The fix](bugs/T-provider-connection-limit.md) |
 | `CancellationTest.retryRunsAFailedCancellationHandlerAgain` | Its handler uses `runUninterruptibly`, without which [no local step starts](local-effects.md) after a cancellation |
 | `CompensationNameTest.retriesACompensationOnceUnderAUniqueName` | The retried compensation is last, because a declined one no longer holds the others |
 | `EffectListingTest`, `FencingTest`, `SlowCommitTest` | `not_applied` gets `CALL_IN_FLIGHT`, so the tests of the send lease save `declined` |

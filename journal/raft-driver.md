@@ -14,7 +14,7 @@ The core's lineage replaced `ReplicaRecovery`, `DiskVerifier`, `LogVerifier`, `C
 | What happens to a store that was given up? | It is renamed, and the replica catches up. | Refusing the disk: it needs an operator, and the shard has two copies meanwhile. Deleting it: it may hold the only copy of those writes. |
 | What orders two memberships? | The branch IDs of shard 0, which its leader adds to each proposal. A longer list wins, and then the number. If neither list is a prefix of the other, a linearizable read decides. | The position of the entry, which the state machine would have to record together with a lineage that it does not know. |
 | When is an empty log a new shard? | If the membership lists the random ID of its directory, which is deleted before the first replica starts. | An ID that lasts: a directory that later lost its log and its membership file would pass as new. |
-| When may empty servers create a cluster? | Unless their configuration has `cluster_id` ([N6](N6.md)). | A separate command: every documented first start would stop working. |
+| When may empty servers create a cluster? | Unless their configuration has `cluster_id` ([N6](bugs/N6.md)). | A separate command: every documented first start would stop working. |
 | What does a violated invariant stop? | Its replica. Only a failed write of the shared log, or an error outside any shard, restarts all. | |
 
 A leader whose log disagrees with the membership, with no move pending, changes its voters back to the assigned ones (`MoveExecutor.restoreVoters`).
@@ -24,7 +24,7 @@ A leader whose log disagrees with the membership, with no move pending, changes 
 | Observation | Change |
 |---|---|
 | A running move target with writes that were given up never learned of it: the leader's precondition refused its answer, so no Raft message reached it. | The precondition ignores the lineage. The target diverges as a learner. |
-| With syncs of 900 ms a handover timed out, which [K50](K50.md) had fixed in the wrapper. | `Leadership` repeats the transfer for 10 s while the local disk is slow. |
+| With syncs of 900 ms a handover timed out, which [K50](bugs/K50.md) had fixed in the wrapper. | `Leadership` repeats the transfer for 10 s while the local disk is slow. |
 | `accept-data-loss` could accept a shard that it did not report, because the published status is up to 50 ms old. | It accepts only the shards that it lists. |
 | A server that never stopped showed given-up steps from its cache of polled statuses. A refused disk had needed a restart, which hid that for its own shards. | Each answer names its replica's last branch. A cached view, a paged read and an event stream end at another branch. |
 | After a corrupt entry was dropped, the open store was ahead of the log and became the snapshot, although its writes were unflushed. | Such a store is reopened first, so the entries are copied again. |
@@ -38,7 +38,7 @@ A directory that was stopped during a move needs no conversion: `UpgradeDuringMo
 |---|---|
 | `RejoinProtocolTest` | `baton-raft`'s tests of the rejoin, and its simulation |
 | `CommitEvidenceTest`; `LogDamageTest`'s two cases of term starts | `baton-raft`'s tests of the lineage; `retainsEveryBranchOfLineageAfterItsEntriesAreReleased` |
-| `ElectionPolicyTest`, `HeartbeatCoalescerTest` | `TakeoverTest` and `VotingTest` of `baton-raft`. [K49](K49-elections.md) remains, and its expected failure is now in `ReplicationTest`. |
+| `ElectionPolicyTest`, `HeartbeatCoalescerTest` | `TakeoverTest` and `VotingTest` of `baton-raft`. [K49](bugs/K49-elections.md) remains, and its expected failure is now in `ReplicationTest`. |
 | `FollowerReadsTest` | `ReplicationTest.answersAFollowersReadWithoutHeartbeats`, and the simulation's `ReadQuorum` |
 | `ProbePredictorTest` | `BacklogTest.resendsNoEntriesThatReplicaHasCopied`, `WitnessTest.sendsNoEntriesFromBeforeSnapshotOfWitness` |
 | `RpcMessagesTest` | `EnvelopeCodecTest`. The library's parsers, which it guarded, are gone. |

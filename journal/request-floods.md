@@ -27,7 +27,7 @@ A second client sent ten requests a second. These are single runs on shared core
 ## The quadratic close
 
 When a connection is lost, each pending write fails, and Vert.x reports each failure to every open stream. With 1,024 of both that blocked the loop for seconds, in which other clients timed out and closed their connections too.
-It may explain [K54](K54.md)'s servers that answered no request for 20 s. Only the first failure now reaches the codec.
+It may explain [K54](bugs/K54.md)'s servers that answered no request for 20 s. Only the first failure now reaches the codec.
 
 ## Limits
 

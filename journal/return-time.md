@@ -70,7 +70,7 @@ Less inlining was not tried, because it would cost CPU for the rest of the proce
 
 ### A second failure
 
-A shard still needs its returned replica to have stored the whole backlog ([K22](K22.md)). A leader could instead make that replica a witness at its last snapshot. That would save about two thirds of a copy of 8 s,
+A shard still needs its returned replica to have stored the whole backlog ([K22](bugs/K22.md)). A leader could instead make that replica a witness at its last snapshot. That would save about two thirds of a copy of 8 s,
 but would leave one store for the time of a whole installation. It was not built, and the test remains an expected failure.
 
 `peak-early-second-fault` isolates region b 20 s after a's restart. **It fails at `ea19ee46`:** the peak call delay was 3,068 ms, with a stall of 7 s and two violations of P6 that were not examined.

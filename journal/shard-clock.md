@@ -4,8 +4,8 @@
 expires five minutes of signal timeouts at once, which cancels bookings that the customer could still confirm.
 
 **First design.** One clock followed the entries and approached the wall clock by 500 ppm, and a restarted leader took its wall clock.
-One wrong clock could move it by days ([K2](K2.md)), a slow replay passed as live entries ([N15](N15.md)), and each forward correction
-shortened the timers that had started while it lagged ([K17](K17.md)).
+One wrong clock could move it by days ([K2](bugs/K2.md)), a slow replay passed as live entries ([N15](bugs/N15.md)), and each forward correction
+shortened the timers that had started while it lagged ([K17](bugs/K17.md)).
 
 **Decision.** There are two times.
 
@@ -23,4 +23,4 @@ Within one task it never decreases.
 the median wall clock, or the later one if only two are known.
 
 **Cost.** Each leader change delays running timers by up to about a round trip. A region that the last leader had not sampled
-[can only confirm another's estimate](T-staggered-stop.md).
+[can only confirm another's estimate](bugs/T-staggered-stop.md).

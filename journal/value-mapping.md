@@ -1,7 +1,7 @@
 # The value mapping of new tasks
 
-**Problem.** Release 0.1.0 mapped every value twice: once to check for missing primitives, and once for the value. The check still had holes ([K44](K44.md)) and false
-errors ([T-present-primitive](T-present-primitive.md)), sets kept a hash order that could differ between JVMs ([N10](N10.md)), and a `ZonedDateTime` input booked an hour late.
+**Problem.** Release 0.1.0 mapped every value twice: once to check for missing primitives, and once for the value. The check still had holes ([K44](bugs/K44.md)) and false
+errors ([T-present-primitive](bugs/T-present-primitive.md)), sets kept a hash order that could differ between JVMs ([N10](bugs/N10.md)), and a `ZonedDateTime` input booked an hour late.
 
 **Decision.** A task's first step records `mapping_version`. Version 1 has these rules, and the package `legacy` keeps the four earlier mappings for tasks in flight.
 
@@ -17,7 +17,7 @@ errors ([T-present-primitive](T-present-primitive.md)), sets kept a hash order t
 | Keep the second pass for such types | Keeps the holes of K44 |
 | **Check in the mapping pass, and refuse what cannot be checked** | Refuses a non-static inner class, and a setter or builder method with neither a getter nor a field of its name |
 
-The wrappers that had [changed other mappings](T-strict-mapping.md) now apply only to classes with primitives. `MappingDifferentialTest` compares the result with plain Jackson
+The wrappers that had [changed other mappings](bugs/T-strict-mapping.md) now apply only to classes with primitives. `MappingDifferentialTest` compares the result with plain Jackson
 on every sample and mutation: five of its types are refused.
 
 Limits:
@@ -38,12 +38,12 @@ in rounds 10 to 14 of three alternating runs.
 
 Before a reader was cached for each type and `UtcInstantSerializer` was added, a busier series gave 40.1, 25.9 and 22.1 µs.
 
-Parsers share one table of keys, which [N8](N8.md) had removed because keys may be data. It is replaced after 256 KiB of JSON, so it is no larger than that of one such
+Parsers share one table of keys, which [N8](bugs/N8.md) had removed because keys may be data. It is replaced after 256 KiB of JSON, so it is no larger than that of one such
 document, and a worker also drops it every 200 ms.
 
 ## Zones
 
-[The first attempt](T-zoned-input.md) was undone for three reasons. Now `OffsetDateTime` and `Instant` ignore a zone ID, and a relayed `ZonedDateTime` is written without it.
+[The first attempt](bugs/T-zoned-input.md) was undone for three reasons. Now `OffsetDateTime` and `Instant` ignore a zone ID, and a relayed `ZonedDateTime` is written without it.
 What remains is accepted, because a wrong time is worse: an input that is read as text has the zone ID, and a start that a client repeats across its own upgrade is a conflict.
 
 ## Workers of 0.1.0

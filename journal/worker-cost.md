@@ -277,7 +277,7 @@ Pauses still take 100 to 175 ms. The `confirmed` notification, about 4 µs, and 
 
 ## With the value mapping of 0.1.0
 
-New tasks have [a cheaper mapping](value-mapping.md#cost). Tasks in flight have the runtime above, and 0.1.0's mapping: a [separate pass](T-strict-mapping.md) checks primitives, and each parser has [its own symbol table](N8.md).
+New tasks have [a cheaper mapping](value-mapping.md#cost). Tasks in flight have the runtime above, and 0.1.0's mapping: a [separate pass](bugs/T-strict-mapping.md) checks primitives, and each parser has [its own symbol table](bugs/N8.md).
 
 One process without a socket ran rounds of 5,000 `TripTask`s with 15 calls and 1 KB payloads. The figures are the whole process's, in rounds 6 to 10, on three cores of a busy machine.
 The heap is the used size after a collection, halfway through the first round.

@@ -135,7 +135,7 @@ waits for three round trips of up to 80 ms, and a pause of that worker adds 100 
 
 ## Sessions on their own threads
 
-[K48](K48.md) concluded that this needs a second port, because Vert.x binds a connection to its event loop before the first request. Netty can move a channel, though:
+[K48](bugs/K48.md) concluded that this needs a second port, because Vert.x binds a connection to its event loop before the first request. Netty can move a channel, though:
 after the upgrade, the server removes Vert.x's handlers and registers the channel with another loop. That loop's batching also replaces the session's flush timer.
 
 `FrameWriterTest.limitsPendingBytesUntilPeerReads` now counts a Netty channel's pending writes instead of a Vert.x socket's. `EstimateCorrectionTest`'s tests of expiring samples were replaced by those of the collector's reports.

@@ -144,7 +144,7 @@ final class Peer {
 
   /**
    * An election costs about as much as such a pause, and its load causes the next one. See
-   * journal/K49-elections.md.
+   * journal/bugs/K49-elections.md.
    */
   private long getTimeoutExtensionMillis() {
     return hasPausedRepeatedly && !sincePause.isDue(PAUSE_RETENTION_MILLIS)

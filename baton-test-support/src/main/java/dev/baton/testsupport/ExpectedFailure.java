@@ -14,6 +14,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-  /** The bug's ID in the README's known issues. */
+  /** The bug's ID in docs/known-issues.md, or in the assumptions of docs/promises.md. */
   String value();
 }

@@ -8,7 +8,7 @@ import dev.baton.protocol.ShardRecordOrBuilder;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a new leader's log may lack acknowledged writes. See journal/K5.md. */
+/** Decides whether a new leader's log may lack acknowledged writes. See journal/bugs/K5.md. */
 record DataLossDetector(ShardLeader.ReplicaParts replica, ShardState state, Election election) {
   /** A restart of the machines that takes less than this is not taken for a restore. */
   private static final long MAX_UNPROVED_LOG_AGE_MILLIS = Duration.ofMinutes(10).toMillis();

@@ -10,7 +10,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * <p>Invariant: each probe follows a request, and at most two PINGs lie between two replies. Tomcat
  * closes a connection whose control frames outweigh its requests, and a gRPC server closes it at
  * the third PING without a reply. Further probes are empty SETTINGS frames, which a server must
- * acknowledge too, and which otherwise count as PINGs here. See journal/K28.md.
+ * acknowledge too, and which otherwise count as PINGs here. See journal/bugs/K28.md.
  */
 final class PingSchedule {
   /** The frame that the caller must write. */

@@ -9,7 +9,7 @@ import java.util.Deque;
  * Confirms the arrival of requests whose connection cannot, as on HTTP/1.1. A reply shows that the
  * provider reads requests, so it confirms every request that was sent before its own, on any
  * connection. An unusually late confirmation may follow a stall, so every request that was sent
- * until then counts as having arrived only then. Not thread-safe. See journal/K53.md.
+ * until then counts as having arrived only then. Not thread-safe. See journal/bugs/K53.md.
  */
 final class ArrivalEstimator {
   /** Waiting for slower confirmations would leave over a third of the limit unused. */

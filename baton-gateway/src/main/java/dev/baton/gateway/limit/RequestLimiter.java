@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the open requests to one provider, and throttles them while they fail. Each limit exists
  * for the provider and for each task, and no single task's failures open the provider's breaker. It
- * is thread-safe. See journal/K27.md.
+ * is thread-safe. See journal/bugs/K27.md.
  */
 public final class RequestLimiter {
   private static final long MAX_OPEN_BYTES = 256 << 20;

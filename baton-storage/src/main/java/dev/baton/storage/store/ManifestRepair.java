@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * After a power loss, any sectors of the last append to a MANIFEST can read as zeros. RocksDB drops
  * an append that is cut off. But it reports most zeros as corruption, and skips those before the
  * end of a block, so that it can recover only some column families of an atomic flush. See
- * journal/T-partial-flush.md.
+ * journal/bugs/T-partial-flush.md.
  */
 final class ManifestRepair {
   private static final Logger logger = LoggerFactory.getLogger(ManifestRepair.class);

@@ -27,6 +27,6 @@ Both were undone. A loop of their own for the workers needs a second port, becau
 
 ## With the admission controller
 
-`overload` still failed in its one run with [the controller](admission-control.md). Running tasks went on, but two servers were each silent for about half a second early in the surge, which caused elections: 3,228 tasks changed their owner, and one effect was listed.
+`overload` still failed in its one run with [the controller](../admission-control.md). Running tasks went on, but two servers were each silent for about half a second early in the surge, which caused elections: 3,228 tasks changed their owner, and one effect was listed.
 The call delay's p99 was 9.1 s, and the cluster was normal 13 s after the surge. One silence coincided with a sync of 697 ms. Collections were not logged, so the cause is unknown.
 The controller admitted 231 starts/s, 11 times the usual rate, probably because 24 shards each have a minimum burst of 32.

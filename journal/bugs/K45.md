@@ -1,6 +1,6 @@
 # K45: a reply that crossed the history limit lost its body
 
-A JSON reply of up to 16 MiB now [keeps its small values](large-replies.md).
+A JSON reply of up to 16 MiB now [keeps its small values](../large-replies.md).
 
 - **Found by:** the review of the documents' history.
 - **Symptom:** code that read the body was suspended for good, and a plan went on sending effects that it could not reverse.

@@ -33,4 +33,4 @@ read threads each held a history before a budget applied, whatever the heap's si
 in use after a full collection was 471 MiB before the fix and 341 MiB with it.
 
 **Cost.** Fewer concurrent reads and history loads on a server with many cores and a heap under 4.5 GiB. The HTTP API has since come to
-[read histories in pages](history-memory.md).
+[read histories in pages](../history-memory.md).

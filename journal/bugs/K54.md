@@ -10,7 +10,7 @@
 | `random-faults` with seed 2 stalled for 25 s, and later for 43 s. | On 8 cores at 91a07af it passed, with a takeover of 2.2 s. On 2 cores a power loss had followed 10 s after another region's restart, which would be [K47](K47.md) if that region had not rejoined. Those logs were not examined. |
 | One call had no outcome at the end of `peak-link-cut`. | The run ended 22 s after the cut, and a lost reply takes 30 s to time out. It was not run again. |
 
-[A lost HTTP/2 connection took quadratic time](request-floods.md#the-quadratic-close), which blocked an event loop for 23 s in an experiment. That is fixed, and may be the first observation's cause.
+[A lost HTTP/2 connection took quadratic time](../request-floods.md#the-quadratic-close), which blocked an event loop for 23 s in an experiment. That is fixed, and may be the first observation's cause.
 
 ## Listings without a fault, on a machine that stalls
 

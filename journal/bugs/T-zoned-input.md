@@ -1,6 +1,6 @@
 # T-zoned-input: inputs, signals and results had zone IDs
 
-The zone is now [written again](value-mapping.md#zones).
+The zone is now [written again](../value-mapping.md#zones).
 
 - **Found by** the connector tester.
 - **Symptom.** A relayed input was not RFC 3339, an `OffsetDateTime` could not read it, and a start that an upgraded client

@@ -8,7 +8,7 @@ MB/s with one too.
 **Cause.** After 20 s the client starts a competing download although the first is progressing. A server closes a reply after 30 s, and each
 attempt starts at byte 0.
 
-**Fix.** Only of the second cause: an export is now [written in pages](history-memory.md) of about 1 MiB, and the 30 s apply to each page. The client's
+**Fix.** Only of the second cause: an export is now [written in pages](../history-memory.md) of about 1 MiB, and the 30 s apply to each page. The client's
 competing download remains.
 
 **Test.** `BatonClientTest.doesNotFailOverWhileAReplyBodyIsArrivingWithinTheRetryTimeout` is expected to fail. It shows the first cause.

@@ -13,7 +13,7 @@ counts under P6. No run violated P1 to P5. The released harness cannot run that 
   committed nothing for 10 to 40 s: their only other voter still had to receive their backlog. That server applied its first eight backlogs in 2.5 to 5 s each.
   Once it led shards, they took 4 to 30 s. No queue of calls or history loads explained a delay of over 4 s.
 - **A quota for each tick.** A leader sent at most 64 of a provider's waiting calls in a tick, and an overloaded shard ticks 4 or 5 times a second.
-  That was measured on [the code of 86bc872](region-return.md), which had the same scheduler.
+  That was measured on [the code of 86bc872](../region-return.md), which had the same scheduler.
 - **Little spare CPU.** The busiest region's server and worker use about 7.3 of its 8 cores.
 
 ## Fixes
@@ -44,4 +44,4 @@ The steal time of the first run favors the fix.
 
 A shard still commits nothing after a second failure until its other voter has received the whole backlog, which at full load takes a minute or more from the restart.
 `BacklogTest.commitsAfterSecondFailureWithoutWaitingForTheWholeBacklog` is expected to fail. Raft acknowledges only a complete prefix, so that voter would have to give up its
-state and join as a [witness](witness.md), which leaves one region with the whole load.
+state and join as a [witness](../witness.md), which leaves one region with the whole load.

@@ -5,4 +5,4 @@
 - **Cause:** only an attempt's first report could list an effect again, and it always did.
 - **Fix:** from log entry format 5 on, a success from any source supersedes an acceptance, and an acceptance never supersedes a success. A repeated webhook still lists nothing.
 - **Test:** `ConflictOrderTest`.
-- **Cost:** a new [entry format](format-versions.md).
+- **Cost:** a new [entry format](../format-versions.md).

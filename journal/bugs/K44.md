@@ -1,6 +1,6 @@
 # K44: a missing amount became 0, and a time lost its zone
 
-New tasks have [another mapping](value-mapping.md), which closes the open cases below. Their tests now pass for it, or expect the type to be refused.
+New tasks have [another mapping](../value-mapping.md), which closes the open cases below. Their tests now pass for it, or expect the type to be refused.
 
 - **Found by** a review of the code's assumptions about Jackson.
 - **Symptom.** A missing or null primitive became 0 or false. A `ZonedDateTime` kept only its offset, so adding a day across a

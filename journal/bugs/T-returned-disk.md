@@ -1,6 +1,6 @@
 # A disk with writes that were given up returned to the cluster
 
-- **Status:** fixed by the [lineage](raft-driver.md#the-switch), and the nine expected failures now pass or have a replacement. The rest describes release 0.1.0, whose inferences it replaced.
+- **Status:** fixed by the [lineage](../raft-driver.md#the-switch), and the nine expected failures now pass or have a replacement. The rest describes release 0.1.0, whose inferences it replaced.
 - **Found by:** the storage tester, and the operator tester for the overwritten writes.
 - **Symptom:** a server restarted with its original disk after `accept-data-loss` or a restore of older copies, and returned the steps of lost tasks for new tasks.
   Once such a disk was refused, a rebooted peer still took its log as the floor, and replaced acknowledged writes.

@@ -1,6 +1,6 @@
 # Older tasks starve younger ones at a provider's limit
 
-It came with [the pacing of backlogs](backlog-pacing.md). Sixty tasks each made 400 calls in sequence to a provider with `max_calls_per_second: 10`. In 50 s, 37 of them got no call. In order of arrival each gets one about every 7 s, as in 0.1.0.
+It came with [the pacing of backlogs](../backlog-pacing.md). Sixty tasks each made 400 calls in sequence to a provider with `max_calls_per_second: 10`. In 50 s, 37 of them got no call. In order of arrival each gets one about every 7 s, as in 0.1.0.
 
 `WaitingCalls.computeSendRank` ranks a call by the start of its task, so an older task's next call overtook every waiting call, for up to 10 minutes.
 That order is meant for a provider's return, where the released tasks should run at their usual speed.

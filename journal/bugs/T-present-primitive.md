@@ -1,6 +1,6 @@
 # T-present-primitive: a present 0 or false was reported as missing
 
-New tasks have [another mapping](value-mapping.md), which accepts a component that the parent ignores.
+New tasks have [another mapping](../value-mapping.md), which accepts a component that the parent ignores.
 
 - **Found by** the client tester.
 - **Symptom.** A reply such as `"0 EUR"` or `{"isRefundable": false}` suspended its task, and the capture could not be refunded.

@@ -5,4 +5,4 @@
 - **Cause:** every change to `compensating` interrupted the open steps, and only the worker's first report names the detached ones.
 - **Fix:** from log entry format 5 on, only a task's first change to `compensating` interrupts steps.
 - **Test:** `RetryTest.sendsDetachedEffectAfterRetryOfACompensatingTask`.
-- **Cost:** a new [entry format](format-versions.md).
+- **Cost:** a new [entry format](../format-versions.md).

@@ -17,4 +17,4 @@
 **Open.** A server keeps its shards if its calls are late while its threads and commits are fast, as with a slow path to a provider. `HandoverPlannerTest.evacuatesServerWhoseCallsAloneAreLate` is expected to fail.
 Nothing moves either while its peers are not fast.
 
-[Placement](placement.md) has since replaced this detector, and covers both cases.
+[Placement](../placement.md) has since replaced this detector, and covers both cases.

@@ -1,6 +1,6 @@
 # K51: tasks that crash or stall their worker
 
-Found by the audit of the promises. [crashing-tasks.md](crashing-tasks.md) has the design.
+Found by the audit of the promises. [crashing-tasks.md](../crashing-tasks.md) has the design.
 
 ## A change of leader reset the count
 

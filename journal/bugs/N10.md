@@ -1,6 +1,6 @@
 # N10: a set of enums suspended a task at a worker restart
 
-In new tasks, sets and maps have [the order of their JSON](value-mapping.md). The open cases concern only older tasks.
+In new tasks, sets and maps have [the order of their JSON](../value-mapping.md). The open cases concern only older tasks.
 
 - **Found by** the SDK tester.
 - **Symptom.** An input with a `Set` of enums, passed on as a body, gave a replay mismatch in the next JVM.

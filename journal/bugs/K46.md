@@ -1,6 +1,6 @@
 # K46: a call can arrive long after its last check (partly open)
 
-[Operator decisions](operator-decisions.md) has since replaced the refusal of the table's last row by a journaled deadline, which was rejected below while retransmission had no bound.
+[Operator decisions](../operator-decisions.md) has since replaced the refusal of the table's last row by a journaled deadline, which was rejected below while retransmission had no bound.
 
 - **Found by:** the history checker, in a fault scenario.
 - **Symptom:** a call reached the provider 13.7 s after a takeover. After an operator's `not_applied`, such a call is a second booking.
@@ -24,7 +24,7 @@ If the sender survives, its report lists the effect as conflicted.
 
 **Also open.** These tests in `LateDeliveryTest` are expected to fail:
 
-- `discardsUnacknowledgedRequestWhenItsPermitIsRevoked`: a server that is cut off retransmits until [the kernel's timeout](kernel-timeout.md) of 10 s. The first rejected change below would end that sooner.
+- `discardsUnacknowledgedRequestWhenItsPermitIsRevoked`: a server that is cut off retransmits until [the kernel's timeout](../kernel-timeout.md) of 10 s. The first rejected change below would end that sooner.
 - `resetsConnectionWithOpenCallAfterLargeSuccess`: `SO_LINGER` applies to the whole socket, so a reset that discards the open call can also discard the end of the confirmed one.
 
 **Rejected.**

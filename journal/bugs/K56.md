@@ -38,7 +38,7 @@ In `crash-during-move`, two calls took 1,014 ms after a restart. Two cores canno
 
 `long-outage` allows a disk growth of 10% between two periods. It passed at 0c90c01, and has failed all three runs since: with 11% at 91a07af, 24% at 2862baf4 and 18% at 24b6e39c.
 Beside the last, 866e7f8 passed with 2% and a peak of 69 MiB. Each time one survivor exceeded the limit, while the other was level at 74 to 76 MiB, a higher peak.
-Disk use is a [sawtooth](two-cores.md#the-suite-after-the-fixes), so a peak may only have come later. The cause is not established, and may be one of the fixes.
+Disk use is a [sawtooth](../two-cores.md#the-suite-after-the-fixes), so a peak may only have come later. The cause is not established, and may be one of the fixes.
 
 ## Fix
 
