@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /** The layout of a data directory, with the exclusive right to use it. */
 final class DataDirectory implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
-  private static final int FORMAT_VERSION = 7;
+  static final int FORMAT_VERSION = 7;
   private static final String FORMAT_VERSION_KEY = "format_version";
   private static final String FORMAT_VERSION_WITHOUT_BOUNDS = "4";
 
@@ -36,6 +36,8 @@ final class DataDirectory implements Closeable {
   private static final String CONFIRMATION_FILE_NAME = "disk-confirmed";
   private static final String FOUNDER_FILE_NAME = "founder-id";
   private static final String LOG_DIRECTORY_NAME = "log";
+  static final String LOCK_FILE_NAME = "lock";
+  static final String RESTORE_FILE_NAME = "restore-incomplete";
 
   private final Path root;
   private final FileChannel lockChannel;
@@ -49,16 +51,13 @@ final class DataDirectory implements Closeable {
   /** Creates or locks the directory. One that does not match {@code options} is left unchanged. */
   static DataDirectory open(JournalOptions options) throws IOException {
     Path root = options.dataDirectory();
-    ImmutableMap<String, String> identity =
-        ImmutableMap.of(
-            FORMAT_VERSION_KEY,
-            Integer.toString(FORMAT_VERSION),
-            "cluster_name",
-            options.clusterName(),
-            "node_name",
-            options.nodeName(),
-            "shard_count",
-            Integer.toString(options.shardCount()));
+    if (Files.exists(root.resolve(RESTORE_FILE_NAME))) {
+      throw new IOException(
+          "The restore into the data directory %s has not finished. Run `baton cluster restore` again."
+              .formatted(root));
+    }
+    Map<String, String> identity =
+        buildIdentity(options.clusterName(), options.nodeName(), options.shardCount());
     Path identityFile = root.resolve(IDENTITY_FILE_NAME);
     if (Files.exists(identityFile)) {
       verifyProperties(identityFile, identity);
@@ -67,14 +66,8 @@ final class DataDirectory implements Closeable {
           "The data directory %s has a log but no %s. Use an empty directory."
               .formatted(root, IDENTITY_FILE_NAME));
     }
-    FileOperations.createDirectory(root);
-    var directory =
-        new DataDirectory(
-            root,
-            FileChannel.open(
-                root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+    DataDirectory directory = lockDirectory(root);
     try {
-      directory.acquireLock();
       directory.loadFounderId(/* isNewDirectory= */ Files.notExists(identityFile));
       directory.createOrVerifyProperties(identityFile, identity);
       return directory;
@@ -82,6 +75,26 @@ final class DataDirectory implements Closeable {
       directory.close();
       throw e;
     }
+  }
+
+  /** Creates {@code root} if it is absent, and reads nothing in it. */
+  static DataDirectory lockDirectory(Path root) throws IOException {
+    FileOperations.createDirectory(root);
+    FileChannel channel =
+        FileChannel.open(
+            root.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      FileOperations.lockFile(
+          channel, "The data directory %s is in use by another server".formatted(root));
+      return new DataDirectory(root, channel);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  Path getCheckpointDirectory() {
+    return root.resolve("checkpoints");
   }
 
   Path getLogDirectory() {
@@ -124,6 +137,15 @@ final class DataDirectory implements Closeable {
     return founderId;
   }
 
+  void writeFounderId(long id) throws IOException {
+    Files.write(
+        root.resolve(FOUNDER_FILE_NAME),
+        Longs.toByteArray(id),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+  }
+
   void deleteFounderId() throws IOException {
     Files.deleteIfExists(root.resolve(FOUNDER_FILE_NAME));
     FileOperations.syncDirectory(root);
@@ -133,12 +155,7 @@ final class DataDirectory implements Closeable {
   private void loadFounderId(boolean isNewDirectory) throws IOException {
     Path file = root.resolve(FOUNDER_FILE_NAME);
     if (isNewDirectory) {
-      Files.write(
-          file,
-          Longs.toByteArray(new SecureRandom().nextLong() | 1),
-          StandardOpenOption.CREATE,
-          StandardOpenOption.TRUNCATE_EXISTING,
-          StandardOpenOption.SYNC);
+      writeFounderId(new SecureRandom().nextLong() | 1);
     }
     byte[] content = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
     founderId = content.length == Long.BYTES ? Longs.fromByteArray(content) : 0;
@@ -149,9 +166,22 @@ final class DataDirectory implements Closeable {
     lockChannel.close();
   }
 
-  private void acquireLock() throws IOException {
-    FileOperations.lockFile(
-        lockChannel, "The data directory %s is in use by another server".formatted(root));
+  void writeIdentity(String clusterName, String nodeName, int shardCount) throws IOException {
+    createOrVerifyProperties(
+        root.resolve(IDENTITY_FILE_NAME), buildIdentity(clusterName, nodeName, shardCount));
+  }
+
+  private static Map<String, String> buildIdentity(
+      String clusterName, String nodeName, int shardCount) {
+    return ImmutableMap.of(
+        FORMAT_VERSION_KEY,
+        Integer.toString(FORMAT_VERSION),
+        "cluster_name",
+        clusterName,
+        "node_name",
+        nodeName,
+        "shard_count",
+        Integer.toString(shardCount));
   }
 
   private void createOrVerifyProperties(Path file, Map<String, String> expected)

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import dev.baton.raft.LineagePosition;
+import dev.baton.replica.backup.BackupService;
 import dev.baton.replica.catchup.CopyVerification;
 import dev.baton.replica.raft.BacklogScheduler;
 import dev.baton.replica.raft.RaftLoop;
@@ -19,6 +20,7 @@ import dev.baton.storage.log.SegmentStore;
 import dev.baton.storage.log.SharedLog;
 import dev.baton.storage.log.SnapshotPolicy;
 import dev.baton.storage.store.RocksStateStore;
+import dev.baton.storage.store.StoreCheckpoint;
 import dev.baton.storage.store.StoreResources;
 import dev.baton.transport.PeerTransport;
 import dev.baton.transport.PeriodicTasks;
@@ -43,6 +45,8 @@ import java.util.function.UnaryOperator;
 
 /** One server's shard replicas, with the log, memory budget and threads that they share. */
 public final class Journal implements AutoCloseable {
+  /** The format in which this release writes a data directory and its stores. */
+  public static final int DIRECTORY_FORMAT = DataDirectory.FORMAT_VERSION;
 
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
   private static final Duration BOUNDS_SYNC_INTERVAL = Duration.ofSeconds(1);
@@ -74,6 +78,7 @@ public final class Journal implements AutoCloseable {
   private final RpcDispatcher dispatcher;
   private final RaftLoop raftLoop;
   private final PayloadEraser eraser;
+  private final BackupService backupService;
 
   private final ExecutorService blockingExecutor;
   private final Semaphore downloadPermits = new Semaphore(MAX_DOWNLOAD_COUNT, true);
@@ -142,6 +147,19 @@ public final class Journal implements AutoCloseable {
     scheduleFileTask(
         fileTasks, SEGMENT_VERIFICATION_INTERVAL, sharedLog.getRepairer()::verifyNextSegment);
     scheduleStoreTasks();
+    backupService =
+        resources.register(
+            new BackupService(
+                options.nodeName(),
+                dataDirectory.getCheckpointDirectory(),
+                this::createCheckpoint,
+                transport,
+                blockingExecutor,
+                System::nanoTime));
+    scheduleFileTask(
+        resources.register(new PeriodicTasks("backup-maintenance")),
+        BackupService.IDLE_TIMEOUT.dividedBy(10),
+        backupService::closeIdleCheckpoints);
   }
 
   /** Each has a thread of its own, because each can take longer than the others' intervals. */
@@ -321,6 +339,22 @@ public final class Journal implements AutoCloseable {
         .filter(Objects::nonNull)
         .forEach(SupervisedReplica::acceptDataLoss);
     return shards;
+  }
+
+  public BackupService getBackupService() {
+    return backupService;
+  }
+
+  private StoreCheckpoint createCheckpoint(int shard, Path directory) throws IOException {
+    SupervisedReplica replica = replicas.get(shard);
+    if (replica != null && replica.hasCompleteCopy()) {
+      RocksStateStore store = replica.getStoreDirectory().getStore();
+      replica.saveCurrentState().join();
+      if (replica.getStoreDirectory().hasCompleteHistory()) {
+        return store.createCheckpoint(directory);
+      }
+    }
+    throw new IOException("It has no complete replica");
   }
 
   /** Acts as if another {@link PayloadEraser#INTERVAL} had passed. */

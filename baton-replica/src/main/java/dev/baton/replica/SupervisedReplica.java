@@ -129,6 +129,14 @@ final class SupervisedReplica implements Replica, StateProgress {
     return retention;
   }
 
+  /** Completes once the store holds every entry that was committed before this call. */
+  CompletableFuture<Void> saveCurrentState() {
+    RaftNode node = runningNode;
+    return node == null || !node.hasState()
+        ? failAsUnavailable()
+        : node.awaitReadIndex().thenCompose(_ -> node.saveState());
+  }
+
   void requestClose() {
     closeSignal.countDown();
     stopReason.complete(new CancellationException("The replica is closed"));

@@ -15,13 +15,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The copy of the membership in a data directory: the message, followed by its CRC32C. */
-final class MembershipFile {
+public final class MembershipFile {
   private static final Logger logger = LoggerFactory.getLogger(MembershipFile.class);
 
   private final Path dataDirectory;
   private final Path file;
 
-  MembershipFile(Path dataDirectory) {
+  public MembershipFile(Path dataDirectory) {
     this.dataDirectory = dataDirectory;
     file = dataDirectory.resolve("membership");
   }
@@ -40,7 +40,7 @@ final class MembershipFile {
     return Membership.parseFrom(message);
   }
 
-  void writeMembership(Membership membership) throws IOException {
+  public void writeMembership(Membership membership) throws IOException {
     Path temporaryFile = dataDirectory.resolve("membership.tmp");
     Files.write(
         temporaryFile,

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.DBOptions;
@@ -186,6 +187,13 @@ final class Database implements AutoCloseable {
 
   long readSizeBytes(Family family) throws RocksDBException {
     return database.getLongProperty(getHandle(family), "rocksdb.live-sst-files-size");
+  }
+
+  /** Flushes, and creates {@code directory} with hard links to the database's current files. */
+  void createCheckpoint(Path directory) throws RocksDBException {
+    try (Checkpoint checkpoint = Checkpoint.create(database)) {
+      checkpoint.createCheckpoint(directory.toString());
+    }
   }
 
   Snapshot createSnapshot() {

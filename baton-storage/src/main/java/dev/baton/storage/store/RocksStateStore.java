@@ -481,6 +481,26 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     return new StoreView(this, requireNonNull(snapshot.getPlain()));
   }
 
+  /**
+   * Links the files that hold every earlier write into {@code target}, which must not exist. A
+   * failure there, such as a missing permission, does not count as one of this store.
+   */
+  public StoreCheckpoint createCheckpoint(Path target) throws IOException {
+    var checkpoint = new StoreCheckpoint(target, openView());
+    closeLock.readLock().lock();
+    try {
+      checkpoint.checkOpen();
+      database.createCheckpoint(target);
+      checkpoint.linkRemainingFiles(directory);
+      return checkpoint;
+    } catch (RocksDBException | IOException | IllegalStateException e) {
+      checkpoint.close();
+      throw new IOException("Cannot create a checkpoint in %s: %s".formatted(target, e), e);
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
   /** Includes each snapshot that precedes the latest write, also one that is being opened. */
   private Set<Snapshot> listOpenSnapshots() {
     synchronized (openSnapshots) {
