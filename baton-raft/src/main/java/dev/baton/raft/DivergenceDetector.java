@@ -78,7 +78,7 @@ final class DivergenceDetector {
   }
 
   private boolean hasMajority(LineagePosition position) {
-    if (position.getCommittedBranchMillis() <= state.log.getLineage().getLastBranchMillis()) {
+    if (!position.getReachedLineage().isLaterThan(state.log.getLineage())) {
       // This log has continued after a loss, and theirs is the one that was lost.
       return false;
     }

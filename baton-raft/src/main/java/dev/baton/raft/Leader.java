@@ -59,7 +59,9 @@ final class Leader implements Role {
     }
     if (lossTerms.possibleTerm() > lineage.lossTerms().possibleTerm()) {
       // This log can end after the target of the rejoin, if that did not know this voter.
-      lossTerms = lossTerms.mergeWith(new LossTerms(0, log.getLastPosition().term(), 0));
+      long lastTerm = log.getLastPosition().term();
+      boolean isRollback = lossTerms.rollbackTerm() > lineage.lossTerms().rollbackTerm();
+      lossTerms = lossTerms.mergeWith(new LossTerms(0, lastTerm, 0, isRollback ? lastTerm : 0));
     }
     return lineage.lossTerms().covers(lossTerms) ? lineage : log.createBranch(lossTerms);
   }

@@ -20,8 +20,8 @@ public record Lineage(List<Branch> branches, LossTerms lossTerms) {
    * The entries from {@code firstIndex} until the next branch.
    *
    * @param id a random value
-   * @param creationMillis the leader's wall clock, but later than the previous branch. It decides
-   *     which of two conflicting logs is the current one.
+   * @param creationMillis the leader's wall clock. It decides which of two conflicting logs is the
+   *     current one.
    * @param inheritedTermStarts the first position of each term among the entries before {@code
    *     firstIndex} that the leader did not know as committed. The lost log may have committed
    *     others at those indexes.
@@ -51,11 +51,7 @@ public record Lineage(List<Branch> branches, LossTerms lossTerms) {
   /** Returns whether a log with this lineage cannot hold the entry at {@code other}. */
   public boolean excludes(LineagePosition other) {
     List<Branch> otherBranches = other.lineage().branches;
-    int commonCount = Math.min(branches.size(), otherBranches.size());
-    while (commonCount > 0
-        && branches.get(commonCount - 1).id() != otherBranches.get(commonCount - 1).id()) {
-      commonCount--;
-    }
+    int commonCount = countCommonBranches(other.lineage());
     LogPosition position = other.position();
     for (int i = commonCount; i < branches.size(); i++) {
       Branch branch = branches.get(i);
@@ -78,8 +74,28 @@ public record Lineage(List<Branch> branches, LossTerms lossTerms) {
         lossTerms.mergeWith(newLossTerms));
   }
 
-  /** Returns the creation time of the last branch, or 0. */
-  long getLastBranchMillis() {
-    return branches.isEmpty() ? 0 : branches.getLast().creationMillis();
+  /**
+   * Returns whether this lineage has the latest of the branches that only one of the two has. The
+   * times of their common branches do not count, so a clock that was wrong then has no effect.
+   */
+  boolean isLaterThan(Lineage other) {
+    int commonCount = countCommonBranches(other);
+    return findLatestMillis(commonCount) > other.findLatestMillis(commonCount);
+  }
+
+  private int countCommonBranches(Lineage other) {
+    int count = Math.min(branches.size(), other.branches.size());
+    while (count > 0 && branches.get(count - 1).id() != other.branches.get(count - 1).id()) {
+      count--;
+    }
+    return count;
+  }
+
+  private long findLatestMillis(int firstBranchIndex) {
+    long latestMillis = Long.MIN_VALUE;
+    for (int i = firstBranchIndex; i < branches.size(); i++) {
+      latestMillis = Math.max(latestMillis, branches.get(i).creationMillis());
+    }
+    return latestMillis;
   }
 }

@@ -17,14 +17,14 @@ public record LineagePosition(Lineage lineage, LogPosition position) {
         || (other.position.index() >= position.index() && other.lineage.excludes(this));
   }
 
-  /** Returns the creation time of the last branch that starts at or before this position, or 0. */
-  long getCommittedBranchMillis() {
-    for (int i = lineage.branches().size() - 1; i >= 0; i--) {
-      Lineage.Branch branch = lineage.branches().get(i);
-      if (branch.firstIndex() <= position.index()) {
-        return branch.creationMillis();
-      }
-    }
-    return 0;
+  /** Returns the lineage without the branches that start after this position. */
+  Lineage getReachedLineage() {
+    return lineage.getLastBranchIndex() <= position.index()
+        ? lineage
+        : new Lineage(
+            lineage.branches().stream()
+                .filter(branch -> branch.firstIndex() <= position.index())
+                .toList(),
+            lineage.lossTerms());
   }
 }

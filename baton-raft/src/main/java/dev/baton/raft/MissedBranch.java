@@ -15,8 +15,8 @@ final class MissedBranch {
   private final ReplicaState state;
   private final Stopwatch sinceDetection;
 
-  /** The creation time of the latest branch that a peer has shown as committed. */
-  private long branchMillis;
+  /** The latest lineage that a peer has shown as committed. */
+  private Lineage shownLineage = Lineage.EMPTY;
 
   private @Nullable String holderName;
 
@@ -26,10 +26,10 @@ final class MissedBranch {
   }
 
   void recordMessage(String senderName, Message message) {
-    long committedMillis = message.committed().getCommittedBranchMillis();
-    if ((committedMillis > branchMillis && state.assignment.voterNames().contains(senderName))
+    Lineage committed = message.committed().getReachedLineage();
+    if ((committed.isLaterThan(shownLineage) && state.assignment.voterNames().contains(senderName))
         || (message.body() instanceof Message.PositionQuery && senderName.equals(holderName))) {
-      branchMillis = committedMillis;
+      shownLineage = committed;
       holderName = senderName;
       sinceDetection.restart();
     }
@@ -53,6 +53,6 @@ final class MissedBranch {
   }
 
   private boolean lacksBranch(Lineage lineage) {
-    return lineage.getLastBranchMillis() < branchMillis;
+    return shownLineage.isLaterThan(lineage);
   }
 }

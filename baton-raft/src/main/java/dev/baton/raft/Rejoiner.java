@@ -26,12 +26,13 @@ final class Rejoiner implements Role {
   private boolean isLossAccepted;
 
   private boolean isQueryRepeated;
+  private LineagePosition earlierCommit = LineagePosition.EMPTY;
 
   Rejoiner(ReplicaState state) {
     this.state = state;
     this.log = state.log;
     sinceLossDetection = new Stopwatch(state.server);
-    query = new TargetQuery(state);
+    query = new TargetQuery(state, earlierCommit);
   }
 
   /** The delay hides a moment in which an answer predates the local assignment or a peer's join. */
@@ -71,10 +72,11 @@ final class Rejoiner implements Role {
       }
       if (target.isLossPossible()
           && !isLossAccepted
-          && log.getLastIndex() > 0
+          && (log.getLastIndex() > 0 || target.latestCommit().position().index() > 0)
           && !isQueryRepeated) {
         // An old answer can hide that the others have joined, and would cause a second branch.
         isQueryRepeated = true;
+        earlierCommit = target.latestCommit();
         restartQuery();
         return poll();
       }
@@ -97,7 +99,7 @@ final class Rejoiner implements Role {
 
   private void restartQuery() {
     copy = null;
-    query = new TargetQuery(state);
+    query = new TargetQuery(state, earlierCommit);
   }
 
   private void saveLoss(TargetQuery.RejoinTarget target) {
@@ -106,7 +108,8 @@ final class Rejoiner implements Role {
         new LossTerms(
             target.needsAcceptance() ? Math.max(lastTerm, 1) : 0,
             target.isLossPossible() ? lastTerm : 0,
-            0);
+            0,
+            target.isRollbackProven() ? lastTerm : 0);
     HardState hardState = state.getHardState().withLoss(target.lossTerms());
     state.saveHardState(hardState.withLoss(ownTerms));
     if (!hardState.lossTerms().covers(ownTerms)) {

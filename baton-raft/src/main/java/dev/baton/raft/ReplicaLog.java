@@ -80,12 +80,10 @@ final class ReplicaLog {
 
   /** Returns the lineage with a branch that starts at the next entry. */
   Lineage createBranch(LossTerms lossTerms) {
-    long creationMillis =
-        Math.max(server.wallClock.getAsLong(), getLineage().getLastBranchMillis() + 1);
     var branch =
         new Lineage.Branch(
             server.random.nextLong(),
-            creationMillis,
+            server.wallClock.getAsLong(),
             getLastIndex() + 1,
             terms.listTermStarts(commitIndex + 1));
     return getLineage().withBranch(branch, lossTerms);

@@ -28,6 +28,8 @@ final class TargetQuery {
    * @param sourceNames the peers that answered, the most advanced first
    * @param lossTerms the highest values among the answers
    * @param isLossPossible no disk that is known to be current shows that the target is complete
+   * @param latestCommit the highest committed position among the answers
+   * @param isRollbackProven a majority has not joined, and lacks the commit of an earlier query
    * @param hasMajorityLostRecords this replica belongs to a majority that has lost records
    * @param lostAssignment an assignment that every log lacks, and that this replica has to repeat
    */
@@ -37,6 +39,8 @@ final class TargetQuery {
       List<String> sourceNames,
       LossTerms lossTerms,
       boolean isLossPossible,
+      LineagePosition latestCommit,
+      boolean isRollbackProven,
       boolean hasMajorityLostRecords,
       @Nullable Assignment lostAssignment) {
     boolean needsAcceptance() {
@@ -82,8 +86,12 @@ final class TargetQuery {
   /** Proves that an answer was given after this replica had started. */
   private final long nonce;
 
-  TargetQuery(ReplicaState state) {
+  /** Was committed before any answer to this query, so every majority must hold it. */
+  private final LineagePosition earlierCommit;
+
+  TargetQuery(ReplicaState state, LineagePosition earlierCommit) {
     this.state = state;
+    this.earlierCommit = earlierCommit;
     nonce = state.server.generateId();
     sinceQuery = new Stopwatch(state.server);
   }
@@ -135,7 +143,7 @@ final class TargetQuery {
       return null;
     }
     Collection<Answer> answers = answersByName.values();
-    Answer committed = Collections.max(answers, Comparator.comparingLong(Answer::getCommitIndex));
+    Answer committed = findLatestCommit();
     Assignment assignment = findLatestAssignment(committed);
     Answer holder =
         answers.stream()
@@ -181,10 +189,25 @@ final class TargetQuery {
         mergeLossTerms(answersByName.values().stream().map(answer -> answer.body().lossTerms())),
         configurations.stream().anyMatch(voters -> voters.hasAnyMajority(name -> !hasJoined(name)))
             || hasReturnedBeforeBranch(holder),
+        findLatestCommit().committed(),
+        configurations.getFirst().hasAnyMajority(this::lacksEarlierCommit),
         hasLostRecords(state.server.name)
             && configurations.stream()
                 .anyMatch(voters -> voters.hasAnyMajority(this::hasLostRecords)),
         lostAssignment);
+  }
+
+  private Answer findLatestCommit() {
+    return Collections.max(
+        answersByName.values(), Comparator.comparingLong(Answer::getCommitIndex));
+  }
+
+  private boolean lacksEarlierCommit(String name) {
+    Answer answer = answersByName.get(name);
+    return answer != null
+        && !answer.body().hasJoined()
+        && (answer.getLastPosition().index() < earlierCommit.position().index()
+            || answer.getEnd().conflictsWith(earlierCommit));
   }
 
   /** Such a peer yields only once a majority has joined the other side, which it would prevent. */

@@ -5,6 +5,7 @@ import static dev.baton.raft.ScriptedReplica.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LineageTest {
@@ -161,6 +162,30 @@ class LineageTest {
   }
 
   @Test
+  void yieldsToNoEarlierBranchAfterCommonOneFromClockThatWasAhead() {
+    Lineage common = LINEAGE.withBranch(new Lineage.Branch(2, 9_000, 2, List.of()), LossTerms.NONE);
+    Lineage lost = createBranch(createBranch(common, 2_000, 3), 3_000, 4);
+    var voters = VOTERS.withLineage(createBranch(common, 4_000, 3));
+    var node =
+        new ScriptedReplica(
+            RaftOptions.DEFAULT,
+            0,
+            ScriptedReplica.createStoredLog(voters, 1, 1, 1, 1, 1, 1),
+            new Snapshot(new LogPosition(1, 5), voters, 5));
+    for (String name : List.of("b", "c")) {
+      node.committedByPeer.put(name, createPosition(lost, 7, 9));
+      node.receiveMessage(name, 7, new Message.LineageQuery(0));
+    }
+    long nonce = node.takeMessages("b", Message.LineageQuery.class).getLast().nonce();
+
+    node.receiveMessage("b", 7, new Message.LineageAnswer(nonce));
+    node.receiveMessage("c", 7, new Message.LineageAnswer(nonce));
+
+    assertThat(node.listEvents(Event.ReplicaDiverged.class)).isEmpty();
+    assertThat(node.getStatus().conflictingNames()).containsExactly("b", "c");
+  }
+
+  @Test
   void formsNoQuorumWithoutMissedBranchUntilItsHolderRejoinsWithoutIt() {
     var node = ScriptedReplica.startLeader(RaftOptions.DEFAULT);
     var voteRequest = new Message.VoteRequest(1, new LogPosition(2, 2));
@@ -257,6 +282,15 @@ class LineageTest {
       node.receiveMessage(name, 3, ScriptedReplica.createAppend(CURRENT.position(), 6));
     }
     return node.takeMessages("b", Message.LineageQuery.class).getLast().nonce();
+  }
+
+  /** Returns the lineage of a leader that starts a branch at {@code firstIndex}. */
+  private static Lineage createBranch(Lineage parent, long wallMillis, int firstIndex) {
+    var context = new ServerContext("a", RaftOptions.DEFAULT, wallMillis, 0, () -> wallMillis);
+    long[] terms = LongStream.generate(() -> 1).limit(firstIndex - 1).toArray();
+    StoredLog stored = ScriptedReplica.createStoredLog(VOTERS.withLineage(parent), 1, terms);
+    return new ReplicaLog(context, 0, stored, Assignment.createInitial(VOTERS.voterNames()))
+        .createBranch(POSSIBLE_LOSS);
   }
 
   private static LineagePosition createPosition(Lineage lineage, long term, long index) {

@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Stopwatch;
 import dev.baton.replica.Replica;
+import dev.baton.replica.backup.BackupService;
+import dev.baton.replica.format.BackupRequest;
 import dev.baton.sdk.BatonClient;
 import dev.baton.storage.file.FileOperations;
 import java.net.http.HttpResponse;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 
 class DataLossRecoveryTest extends ServerTestBase {
@@ -83,6 +86,49 @@ class DataLossRecoveryTest extends ServerTestBase {
     assertThat(cluster.fetchPath("b1", "/v1/providers").body()).contains("\"held_task_count\":0");
     assertThat(cluster.fetchPath("b1", "/v1/tasks/survivor").body()).contains("\"data_loss\"");
     assertThat(receivedKeys).hasSize(2);
+  }
+
+  @Test
+  void repeatsNoCaptureAfterTwoOldCopiesReturnBesideLaggingDisk() throws Exception {
+    List<String> restoredNames = List.of("a1", "b1");
+    InProcessCluster cluster = startCluster("a1", "b1", "c1");
+    for (String name : restoredNames) {
+      cluster.stopServer(name);
+      FileUtils.copyDirectory(
+          cluster.getDataDirectory(name).toFile(), directory.resolve(name).toFile());
+    }
+    for (String name : restoredNames) {
+      cluster.startServer(name);
+    }
+    postUntilAccepted(cluster, "/v1/providers/card/pause");
+    BatonClient client = createClient(cluster, "a1", TIMEOUT);
+    client.startTask("survivor", TASK_TYPE, 1);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> cluster.fetchPath("c1", "/v1/tasks/survivor").body().contains("effect_key"));
+    flushStores(cluster, "c1");
+    cluster.stopServer("c1");
+    postUntilAccepted(cluster, "/v1/providers/card/resume");
+    replyPermits.release(2);
+    assertThat(client.awaitResult("survivor", Integer.class, TIMEOUT)).isEqualTo(1);
+    for (String name : restoredNames) {
+      cluster.stopServer(name);
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+      Files.move(directory.resolve(name), cluster.getDataDirectory(name));
+    }
+    FileOperations.deleteDirectory(directory.resolve("cluster/markers"));
+
+    for (String name : List.of("a1", "b1", "c1")) {
+      cluster.startServer(name);
+    }
+    postUntilAccepted(cluster, "/v1/providers/card/resume");
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> cluster.fetchPath("c1", "/v1/tasks/survivor").body(),
+            status -> status.contains("disks_unconfirmed") || status.contains("\"completed\""));
+    assertThat(receivedKeys).hasSize(1);
   }
 
   @Test
@@ -211,6 +257,19 @@ class DataLossRecoveryTest extends ServerTestBase {
 
   private static JsonNode fetchCluster(InProcessCluster cluster) throws Exception {
     return new ObjectMapper().readTree(cluster.fetchPath("a1", "/v1/cluster").body());
+  }
+
+  /**
+   * Has the effect of a snapshot: after a restart, the replicas know their entries as committed.
+   */
+  private static void flushStores(InProcessCluster cluster, String nodeName) {
+    BackupService service = cluster.getServer(nodeName).getJournal().getBackupService();
+    for (int shard = 0; shard < cluster.getConfig().shardCount(); shard++) {
+      BackupRequest request = BackupRequest.newBuilder().setShard(shard).setOpen(true).build();
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> service.sendRequest(nodeName, request).join().getRefusal().isEmpty());
+    }
   }
 
   private static void acceptLossUntilReady(InProcessCluster cluster) {

@@ -30,6 +30,10 @@ record DataLossDetector(ShardLeader.ReplicaParts replica, ShardState state, Elec
   }
 
   private boolean mayBeRestored() {
+    // This log can be the recent one of a voter that missed the last writes of the other two.
+    if (state.getRecord().getLastTerm() <= election.lossTerms().rollbackTerm()) {
+      return true;
+    }
     long wallMillis =
         WallClocks.computeHighMedian(
             WallClocks.listSamples(replica.settings().region(), replica.environment()).stream()

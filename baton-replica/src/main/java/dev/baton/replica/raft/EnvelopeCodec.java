@@ -305,11 +305,15 @@ public final class EnvelopeCodec {
         .setAcceptedTerm(terms.acceptedTerm())
         .setPossibleTerm(terms.possibleTerm())
         .setConfirmedTerm(terms.confirmedTerm())
+        .setRollbackTerm(terms.rollbackTerm())
         .build();
   }
 
   private static LossTerms decodeLossTerms(RaftLossTerms terms) {
     return new LossTerms(
-        terms.getAcceptedTerm(), terms.getPossibleTerm(), terms.getConfirmedTerm());
+        terms.getAcceptedTerm(),
+        terms.getPossibleTerm(),
+        terms.getConfirmedTerm(),
+        terms.getRollbackTerm());
   }
 }

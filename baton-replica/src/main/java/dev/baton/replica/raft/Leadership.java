@@ -98,7 +98,9 @@ public final class Leadership {
             host.areAllVotersAlive(),
             liveLeaders::hasLiveLeader,
             new LossTerms(
-                election.lossTerms().acceptedTerm(), election.lossTerms().possibleTerm())));
+                election.lossTerms().acceptedTerm(),
+                election.lossTerms().possibleTerm(),
+                election.lossTerms().rollbackTerm())));
     return true;
   }
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class EnvelopeCodecTest {
   private static final LogPosition POSITION = new LogPosition(3, 40);
   private static final LogPosition HINT = new LogPosition(2, 30);
-  private static final LossTerms LOSS_TERMS = new LossTerms(1, 2, 3);
+  private static final LossTerms LOSS_TERMS = new LossTerms(1, 2, 3, 4);
   private static final Lineage LINEAGE =
       new Lineage(List.of(new Lineage.Branch(-4, 7_000, 31, List.of(HINT))), LOSS_TERMS);
   private static final LineagePosition COMMITTED =

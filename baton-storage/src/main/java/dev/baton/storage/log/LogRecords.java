@@ -46,7 +46,8 @@ public final class LogRecords {
         StoredLineage.newBuilder()
             .setAcceptedLossTerm(lineage.lossTerms().acceptedTerm())
             .setPossibleLossTerm(lineage.lossTerms().possibleTerm())
-            .setConfirmedDiskTerm(lineage.lossTerms().confirmedTerm());
+            .setConfirmedDiskTerm(lineage.lossTerms().confirmedTerm())
+            .setRollbackTerm(lineage.lossTerms().rollbackTerm());
     for (Lineage.Branch branch : lineage.branches()) {
       StoredLineage.Branch.Builder storedBranch =
           stored
@@ -67,7 +68,8 @@ public final class LogRecords {
         new LossTerms(
             stored.getAcceptedLossTerm(),
             stored.getPossibleLossTerm(),
-            stored.getConfirmedDiskTerm()));
+            stored.getConfirmedDiskTerm(),
+            stored.getRollbackTerm()));
   }
 
   private static Lineage.Branch decodeBranch(StoredLineage.Branch branch) {
@@ -144,6 +146,7 @@ public final class LogRecords {
             .setAcceptedLossTerm(state.lossTerms().acceptedTerm())
             .setPossibleLossTerm(state.lossTerms().possibleTerm())
             .setConfirmedDiskTerm(state.lossTerms().confirmedTerm())
+            .setRollbackTerm(state.lossTerms().rollbackTerm())
             .build();
     return List.of(
         new LogRecord(RecordType.VOTE, shard, state.commitIndex(), state.term(), votedFor),

@@ -109,7 +109,8 @@ public final class ShardLog {
         new LossTerms(
             recoveryStatus.getAcceptedLossTerm(),
             recoveryStatus.getPossibleLossTerm(),
-            recoveryStatus.getConfirmedDiskTerm()));
+            recoveryStatus.getConfirmedDiskTerm(),
+            recoveryStatus.getRollbackTerm()));
   }
 
   /** Describes the log to a starting replica. No write of this shard may be in progress. */

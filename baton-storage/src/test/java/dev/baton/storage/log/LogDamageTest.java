@@ -72,7 +72,8 @@ class LogDamageTest {
                 index -> new Lineage.Branch(-index, index, index, List.of(new LogPosition(1, 1))))
             .toList();
     var voters =
-        new Configuration(List.of("a")).withLineage(new Lineage(branches, new LossTerms(1, 2, 3)));
+        new Configuration(List.of("a"))
+            .withLineage(new Lineage(branches, new LossTerms(1, 2, 3, 4)));
     var snapshot = new Snapshot(new LogPosition(17, 1000), voters, 1000);
     log.getShardLog(0).saveWrites(new Write.SaveSnapshot(0, snapshot, true));
     log.deleteSegmentsBefore(log.rotateSegment());
