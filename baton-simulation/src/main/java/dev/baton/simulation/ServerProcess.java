@@ -11,6 +11,7 @@ import dev.baton.core.port.MinimumCommitLatency;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
+import dev.baton.core.port.TaskTracer;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
@@ -74,6 +75,7 @@ final class ServerProcess {
                 thread,
                 new MinimumCommitLatency(),
                 new ShardMetrics() {},
+                TaskTracer.NONE,
                 this::computeAllowance));
     shard.loadState(store);
     thread.repeat(TICK_INTERVAL_MILLIS, shard::tick);
