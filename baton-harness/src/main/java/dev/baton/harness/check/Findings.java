@@ -63,9 +63,13 @@ public final class Findings {
   }
 
   void judgeRule(Rule rule, boolean held, TaskHistory task, Supplier<String> message) {
+    judgeRule(rule, held, () -> task.createExample(message.get()));
+  }
+
+  void judgeRule(Rule rule, boolean held, Supplier<TaskExample> example) {
     judgedRules.add(rule);
     if (!held && violatedRules.add(rule, 1) < MAX_EXAMPLE_COUNT) {
-      examples.put(rule, task.createExample(message.get()));
+      examples.put(rule, example.get());
     }
   }
 

@@ -5,6 +5,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.baton.harness.record.Component;
+import dev.baton.harness.record.CompositionRecord;
 import dev.baton.harness.record.Event;
 import dev.baton.harness.record.Event.HarnessLagged;
 import dev.baton.harness.record.EventIndex;
@@ -33,6 +34,10 @@ public final class HistoryChecker {
       Function<OverdueCall, TaskExample> overdueCallDescriber) {
     public <T extends Event> Stream<T> streamRunEvents(Class<T> type) {
       return runEvents.stream().filter(type::isInstance).map(type::cast);
+    }
+
+    public void checkComposition(CompositionRecord record) {
+      CompositionCheck.checkRecord(record, runEvents, findings);
     }
 
     private void addAll(Result other) {

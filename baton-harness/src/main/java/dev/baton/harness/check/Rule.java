@@ -1,5 +1,7 @@
 package dev.baton.harness.check;
 
+import java.util.EnumSet;
+
 /** What the checker requires of a history. Each rule belongs to one promise. */
 public enum Rule {
   START_KEPT("P1", "an acknowledged start is kept"),
@@ -10,6 +12,12 @@ public enum Rule {
   CORRECT_BODY("P1", "a saved reply body is the provider's"),
   STEP_ORDER("P1", "a call is sent only after its predecessors"),
   APPLIED_ONCE("P2", "a step takes effect at most once"),
+  CHILD_RUNS_ONCE("P2", "a child step runs one child and gets its result"),
+  CHILD_COMPENSATED("P2", "a cancelled parent ends after its children have compensated"),
+  TASK_SIGNAL_ONCE("P2", "a task's signal to another arrives once"),
+  UPDATE_ONCE("P2", "an update is consumed once and keeps its answer"),
+  SCHEDULE_RUNS_ONCE("P2", "each due time of a schedule starts one task"),
+  CALL_OF_EXPECTED_TASK("P2", "a composition's call is one step of an expected task"),
   IDENTICAL_RESEND("P2", "a resend has the same key and body"),
   CURRENT_EPOCH("P3", "a call does not carry a superseded epoch"),
   MONOTONIC_READ("P4", "a read shows no older state or epoch than an earlier one"),
@@ -34,6 +42,11 @@ public enum Rule {
 
   public String getStatement() {
     return statement;
+  }
+
+  /** Returns whether only a scenario with a composition judges this rule. */
+  public boolean needsComposition() {
+    return EnumSet.range(CHILD_RUNS_ONCE, CALL_OF_EXPECTED_TASK).contains(this);
   }
 
   /** Returns false for the rules of recovery, whose violation costs time but no right answer. */

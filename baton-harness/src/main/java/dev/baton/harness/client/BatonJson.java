@@ -131,7 +131,10 @@ public final class BatonJson {
   static EffectPage parseEffectPage(byte[] json) throws IOException {
     ListingDocument listing = LISTING_READER.readValue(json);
     return new EffectPage(
-        listing.effects().stream().map(BatonJson::convertEffect).toList(),
+        listing.effects().stream()
+            .filter(effect -> effect.taskId().startsWith(TaskPlan.TASK_ID_PREFIX))
+            .map(BatonJson::convertEffect)
+            .toList(),
         Strings.emptyToNull(listing.nextPageToken()),
         listing.incomplete());
   }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.base.Joiner;
 import dev.baton.harness.client.BatonHttpClient;
 import dev.baton.harness.client.BatonJson;
+import dev.baton.harness.client.BlockingApiClient;
 import dev.baton.harness.client.TaskClient;
 import dev.baton.harness.network.HostId;
 import dev.baton.harness.network.Topology;
@@ -101,6 +102,13 @@ public final class BatonSystem implements SystemUnderTest {
                 ? BatonJson.formatStartWithOrder(taskType, plan, calls)
                 : BatonJson.formatStart(taskType, taskIndex, plan, calls),
         layout.spec().clientFailover());
+  }
+
+  @Override
+  public BlockingApiClient createApiClient() {
+    return new BlockingApiClient(
+        Topology.REGIONS.stream().map(region -> layout.listServerUrls(region).getFirst()).toList(),
+        endpoint);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.baton.harness.cluster;
 
 import dev.baton.harness.check.RunDescription;
+import dev.baton.harness.client.BlockingApiClient;
 import dev.baton.harness.client.TaskClient;
 import dev.baton.harness.network.HostId;
 import dev.baton.harness.record.Recording;
@@ -40,6 +41,10 @@ public interface SystemUnderTest {
   }
 
   TaskClient createClient();
+
+  default BlockingApiClient createApiClient() {
+    throw new UnsupportedOperationException("This system cannot run a composition");
+  }
 
   default MembershipControl getMembership() {
     throw new UnsupportedOperationException("This system's servers cannot be added or removed");

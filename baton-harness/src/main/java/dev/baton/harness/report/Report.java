@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.baton.harness.check.FaultImpact;
 import dev.baton.harness.check.Findings;
 import dev.baton.harness.check.Findings.Counter;
@@ -12,6 +13,7 @@ import dev.baton.harness.check.Rule;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.check.TaskExample;
 import dev.baton.harness.check.ViolationGroup;
+import dev.baton.harness.record.CompositionRecord;
 import dev.baton.harness.record.EventIndex;
 import dev.baton.harness.record.Recording;
 import java.io.IOException;
@@ -62,7 +64,14 @@ public record Report(
       RunDescription run, List<Recording> recordings, Set<Rule> applicableRules)
       throws IOException {
     try (var index = new EventIndex(recordings)) {
-      return summarizeResult(run, HistoryChecker.checkRun(run, index), applicableRules);
+      HistoryChecker.Result result = HistoryChecker.checkRun(run, index);
+      CompositionRecord composition = CompositionRecord.readFile(recordings.getFirst().directory());
+      if (composition == null) {
+        return summarizeResult(
+            run, result, Sets.filter(applicableRules, rule -> !rule.needsComposition()));
+      }
+      result.checkComposition(composition);
+      return summarizeResult(run, result, applicableRules);
     }
   }
 

@@ -68,6 +68,9 @@ final class Verdict {
       requireThat(
           count == 0,
           "%s: %s violations of \"%s\"".formatted(rule.getPromise(), count, rule.getStatement()));
+      requireThat(
+          !rule.needsComposition() || findings.getJudgedCount(rule) > 0,
+          "The composition never tested \"%s\"".formatted(rule.getStatement()));
     }
     int unexpectedCount = findings.getCount(Counter.UNEXPECTED_REPLIES);
     requireThat(

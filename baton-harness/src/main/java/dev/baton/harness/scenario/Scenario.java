@@ -13,6 +13,7 @@ import dev.baton.harness.fault.ScheduledFault;
 import dev.baton.harness.network.NamespaceNetwork;
 import dev.baton.harness.network.NetworkSpec;
 import dev.baton.harness.network.Topology;
+import dev.baton.harness.workload.CompositionSettings;
 import dev.baton.harness.workload.ProviderSettings;
 import dev.baton.harness.workload.WorkloadSettings;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ public record Scenario(
     ClusterSpec cluster,
     NetworkSpec network,
     WorkloadSettings workload,
+    @Nullable CompositionSettings composition,
     List<ProviderSettings> providers,
     List<ScheduledFault> faults,
     @Nullable RandomFaults randomFaults,
@@ -67,6 +69,9 @@ public record Scenario(
         Topology.MAX_PROVIDER_COUNT);
     for (ScheduledFault fault : faults) {
       fault.checkScenario(cluster, providerNames, duration);
+    }
+    if (composition != null) {
+      composition.checkProvider(providers);
     }
     if (randomFaults != null) {
       for (ScheduledFault choice : randomFaults.choices()) {
@@ -108,6 +113,7 @@ public record Scenario(
         cluster,
         network,
         workload.withSeedAndScale(seed, loadFactor),
+        composition == null ? null : composition.withScale(loadFactor),
         providers.stream().map(provider -> provider.withScale(loadFactor)).toList(),
         faults.stream().map(fault -> fault.withTimeScale(timeFactor)).toList(),
         randomFaults,

@@ -16,16 +16,19 @@ import dev.baton.harness.cluster.TestCluster;
 import dev.baton.harness.fault.FaultContext;
 import dev.baton.harness.fault.FaultExecution;
 import dev.baton.harness.fault.ScheduledFault;
+import dev.baton.harness.load.CompositionLoad;
 import dev.baton.harness.load.LoadGenerator;
 import dev.baton.harness.load.LoadShare;
 import dev.baton.harness.network.Topology;
 import dev.baton.harness.system.ResourceScope;
+import dev.baton.harness.workload.CompositionSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a running cluster through a scenario's phases: preload, warm-up, faults and drain. */
 final class ScenarioRunner {
@@ -34,6 +37,8 @@ final class ScenarioRunner {
   private final Scenario scenario;
   private final TestCluster cluster;
   private final LoadGenerator load;
+  private final @Nullable CompositionLoad composition;
+  private final Path recordDirectory;
   private final List<ResourceSample> samples = new ArrayList<>();
   private final ProgressPrinter progress;
   private final ListeningExecutorService executor =
@@ -55,6 +60,14 @@ final class ScenarioRunner {
             recordDirectory,
             LoadShare.WHOLE);
     scope.register(load);
+    this.recordDirectory = recordDirectory;
+    CompositionSettings settings = scenario.composition();
+    composition =
+        settings == null
+            ? null
+            : scope.register(
+                new CompositionLoad(
+                    settings, cluster.getSystem().createApiClient(), scenario.workload().seed()));
     scope.register(executor::shutdownNow);
 
     progress = new ProgressPrinter(System.out, scenario.duration());
@@ -73,12 +86,21 @@ final class ScenarioRunner {
     long endNanos = System.nanoTime();
 
     progress.printEvent("Stopping the starts and reading the final status of every task");
+    ListenableFuture<?> compositionDrain =
+        executor.submit(
+            () -> {
+              if (composition != null) {
+                composition.stopAndDrain(scenario.drainTimeout()).writeFile(recordDirectory);
+              }
+              return true;
+            });
     monitor.waitUntilDone(
         executor.submit(
             () -> {
               load.stopAndDrain(scenario.drainTimeout());
               return true;
             }));
+    monitor.waitUntilDone(compositionDrain);
     List<Host> healthyHosts = listHealthyHosts(faultEvents);
     cluster.awaitServersReady(healthyHosts);
     long staleRefusalCount = (long) cluster.sumMetric(cluster.getHosts(), STALE_REFUSAL_METRIC);

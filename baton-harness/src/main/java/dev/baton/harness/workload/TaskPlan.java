@@ -11,6 +11,8 @@ public final class TaskPlan {
   /** The wait of a signal that only a signal burst sends. */
   public static final int WITHHELD_SIGNAL_MILLIS = (1 << 29) - 1;
 
+  public static final String TASK_ID_PREFIX = "trip-";
+
   private static final int KIND_BITS = 2;
   private static final StepKind[] KINDS = StepKind.values();
 
@@ -72,7 +74,7 @@ public final class TaskPlan {
   }
 
   public static String formatTaskId(int taskIndex) {
-    return "trip-" + taskIndex;
+    return TASK_ID_PREFIX + taskIndex;
   }
 
   /** Returns the index in a task ID or step name. */
