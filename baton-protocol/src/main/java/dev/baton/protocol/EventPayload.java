@@ -35,9 +35,14 @@ public record EventPayload(int offset, int length) {
   private static final FieldTree PAYLOAD = new FieldTree(Map.of());
   private static final FieldTree RESPONSE = nestField(ProviderResponse.BODY_FIELD_NUMBER, PAYLOAD);
   private static final FieldTree DEFINITION =
-      nestField(
-          StepDefinition.REQUEST_FIELD_NUMBER,
-          nestField(ProviderRequest.BODY_FIELD_NUMBER, PAYLOAD));
+      new FieldTree(
+          Map.of(
+              StepDefinition.REQUEST_FIELD_NUMBER,
+              nestField(ProviderRequest.BODY_FIELD_NUMBER, PAYLOAD),
+              StepDefinition.CHILD_FIELD_NUMBER,
+              nestField(TaskSpecification.INPUT_FIELD_NUMBER, PAYLOAD),
+              StepDefinition.SIGNAL_VALUE_FIELD_NUMBER,
+              PAYLOAD));
   private static final FieldTree RESULT =
       new FieldTree(
           Map.of(

@@ -9,6 +9,10 @@ public final class Limits {
   public static final int MAX_PAYLOAD_BYTES = 2 << 20;
   public static final int MAX_JSON_DEPTH = 128;
   public static final int MAX_STEP_COUNT = 10_000;
+
+  /** The number of ancestors that a child task may have. */
+  public static final int MAX_CHILD_DEPTH = 8;
+
   public static final int MAX_HISTORY_BYTES = 64 << 20;
 
   /** The size up to which a JSON reply over the payload limit is saved without its large values. */

@@ -23,4 +23,9 @@ public final class TaskHash {
   public static int getShard(int slot, int shardCount) {
     return (int) ((Integer.toUnsignedLong(slot) * shardCount) >>> Integer.SIZE);
   }
+
+  /** Returns the lowest slot of {@code shard}. */
+  public static int getFirstSlot(int shard, int shardCount) {
+    return (int) Math.ceilDiv((long) shard << Integer.SIZE, shardCount);
+  }
 }

@@ -1,4 +1,5 @@
 package dev.baton.sdk;
 
-/** What a compensation does: a provider call or local code. */
-public sealed interface StepRequest permits EffectRequest, LocalStep {}
+/** What a compensation does: a provider call, local code or a child task. */
+public sealed interface StepRequest
+    permits EffectRequest, LocalStep, ChildTask, ChildCompensation {}

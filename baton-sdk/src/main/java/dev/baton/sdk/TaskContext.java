@@ -85,6 +85,39 @@ public interface TaskContext {
    */
   long getOwnerEpoch();
 
+  /**
+   * Runs a child task exactly once, and returns its result. If this task fails or is cancelled, the
+   * child compensates first, whether it is running or has completed.
+   *
+   * @throws ChildTaskFailedException if the child has failed or a client has cancelled it
+   */
+  @CanIgnoreReturnValue
+  default <T> T runChildTask(String stepName, ChildTask<T> child) {
+    return startChildTask(stepName, child).get();
+  }
+
+  /**
+   * Schedules a child task. It starts when this task next blocks, runs a local step or finishes.
+   */
+  <T> ChildFuture<T> startChildTask(String stepName, ChildTask<T> child);
+
+  /** Returns null unless this is a child task. */
+  @Nullable String getParentTaskId();
+
+  /**
+   * Sends a signal to any task exactly once, and waits until it is saved. The signals of one task
+   * to another arrive in the order of their steps.
+   *
+   * @throws SignalRefusedException if that task does not exist, has finished or has reached a limit
+   */
+  default void signalTask(
+      String stepName, String taskId, String signalName, @Nullable Object value) {
+    startSignalSend(stepName, taskId, signalName, value).get();
+  }
+
+  StepFuture<?> startSignalSend(
+      String stepName, String taskId, String signalName, @Nullable Object value);
+
   /** Returns a group of steps that can be compensated alone. Opening it is not a step. */
   Scope openScope(String scopeName);
 

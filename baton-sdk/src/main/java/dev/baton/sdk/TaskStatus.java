@@ -15,7 +15,8 @@ public record TaskStatus(
     @JsonProperty("owner_epoch") long ownerEpoch,
     Map<String, String> labels,
     List<StepStatus> steps,
-    @Nullable JsonNode result) {
+    @Nullable JsonNode result,
+    @JsonProperty("parent_task_id") @Nullable String parentTaskId) {
 
   /** One step; {@code result} is absent until it has completed. */
   public record StepStatus(
@@ -23,5 +24,6 @@ public record TaskStatus(
       String kind,
       String state,
       @JsonProperty("effect_key") @Nullable String effectKey,
-      @Nullable JsonNode result) {}
+      @Nullable JsonNode result,
+      @JsonProperty("child_task_id") @Nullable String childTaskId) {}
 }

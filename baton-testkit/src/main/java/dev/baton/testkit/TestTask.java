@@ -84,6 +84,21 @@ public final class TestTask {
     return "test-" + shard.getLastIndex();
   }
 
+  public String getId() {
+    return taskId;
+  }
+
+  /** Returns the child task that the step {@code stepName} has started. */
+  public TestTask getChild(String stepName) {
+    return listSteps().stream()
+        .map(StepScheduled::getDefinition)
+        .filter(step -> step.hasChild() && step.getName().equals(stepName))
+        .findFirst()
+        .map(step -> new TestTask(shard, step.getTargetTaskId()))
+        .orElseThrow(
+            () -> new AssertionError("There is no child step \"" + stepName + "\": " + this));
+  }
+
   public void cancel() {
     shard.executeCommand(
         Command.newBuilder().setCancelTask(CancelTask.newBuilder().setTaskId(taskId)));
@@ -180,6 +195,7 @@ public final class TestTask {
                 DataLoss.newBuilder()
                     .setAccepted(true)
                     .setLastInstance(task.getSummary().getInstance())
+                    .setShardCount(1)
                     .setTimeMillis(task.getEventsList().getLast().getTimeMillis())));
     // Only a release at a later time counts for this loss.
     shard.runUntil(() -> false, Duration.ofMillis(1));

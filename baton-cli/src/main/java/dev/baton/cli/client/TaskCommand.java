@@ -32,6 +32,7 @@ public final class TaskCommand {
           "cancel_requested",
           "timed_out",
           "held",
+          "parent_task_id",
           "labels",
           "owner_region",
           "owner_epoch",
@@ -47,6 +48,7 @@ public final class TaskCommand {
           "result/status_code",
           "provider",
           "effect_key",
+          "child_task_id",
           "reason",
           "discarded");
   private static final List<String> LIST_COLUMNS =

@@ -93,6 +93,12 @@ final class ExpiryApplier {
           "Cannot delete the payloads of the task with id=%s while it has an open or conflicted effect.",
           task.getId());
     }
+    if (task.isRetainedByParent()) {
+      return CommandResults.buildRejection(
+          RESULT_CODE_INVALID_TASK_STATE,
+          "Cannot delete the payloads of the task with id=%s while its parent can compensate it.",
+          task.getId());
+    }
     if (task.awaitsLateSuccess()) {
       // This archives the task.
       state

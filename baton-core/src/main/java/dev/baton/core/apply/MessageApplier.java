@@ -12,10 +12,13 @@ import java.util.function.Function;
 /** Applies both ends of the path between shards. See {@link dev.baton.core.state.MessageOutbox}. */
 final class MessageApplier {
   private final ShardState state;
+  private final ChildApplier children;
   private final Function<Command, CommandResult> commandApplier;
 
-  MessageApplier(ShardState state, Function<Command, CommandResult> commandApplier) {
+  MessageApplier(
+      ShardState state, ChildApplier children, Function<Command, CommandResult> commandApplier) {
     this.state = state;
+    this.children = children;
     this.commandApplier = commandApplier;
   }
 
@@ -32,14 +35,10 @@ final class MessageApplier {
   CommandResult applyAcknowledgements(AcknowledgeMessages command) {
     for (MessageAcknowledgement acknowledgement : command.getAcknowledgementsList()) {
       OutboundMessage message = state.getOutbox().removeMessage(acknowledgement.getSequence());
-      if (message != null) {
-        applyAcknowledgement(message, acknowledgement.getResult());
+      if (message != null && message.hasStep()) {
+        children.applyAcknowledgement(message.getStep(), acknowledgement.getResult());
       }
     }
     return CommandResults.OK;
   }
-
-  /** Called once for each message, with the result of one of its deliveries. */
-  @SuppressWarnings("UnusedVariable")
-  private void applyAcknowledgement(OutboundMessage message, CommandResult result) {}
 }

@@ -26,6 +26,7 @@ public final class StateMachine {
   private final DataLossApplier losses;
   private final RequestDeduplicator requests;
   private final MessageApplier messages;
+  private final ChildApplier children;
   private final Function<Command, CommandResult> parsedCommandApplier = this::applyParsedCommand;
 
   public StateMachine(String clusterName, ShardState state, ApplyObserver observer) {
@@ -53,7 +54,8 @@ public final class StateMachine {
             new LocalEffectApplier(state, observer, steps, outcomes, losses));
     expiry = new ExpiryApplier(state);
     requests = new RequestDeduplicator(state);
-    messages = new MessageApplier(state, parsedCommandApplier);
+    children = new ChildApplier(state, steps, tasks);
+    messages = new MessageApplier(state, children, parsedCommandApplier);
   }
 
   public void applyEntry(long index, long term, LogEntry entry) {
@@ -118,9 +120,15 @@ public final class StateMachine {
       case EXPIRE_TASKS -> expiry.applyExpiry(command.getExpireTasks());
       case DELETE_PAYLOADS -> expiry.applyDeletion(command.getDeletePayloads());
       case BIND_VERSION -> ownership.applyVersionBinding(command.getBindVersion());
-      case RECORD_DATA_LOSS -> losses.applyLoss(command.getRecordDataLoss());
+      case RECORD_DATA_LOSS -> {
+        children.applyLoss(command.getRecordDataLoss());
+        yield losses.applyLoss(command.getRecordDataLoss());
+      }
       case DECIDE_DATA_LOSS -> losses.applyDecision(command.getDecideDataLoss());
-      case START_TASK -> tasks.applyStart(command.getStartTask());
+      case START_TASK ->
+          command.getStartTask().getSpecification().hasParent()
+              ? children.applyStart(command.getStartTask())
+              : tasks.applyStart(command.getStartTask());
       case SIGNAL_TASK ->
           command.getSignalTask().getIsUpdate()
               ? clientUpdates.applyRequest(command.getSignalTask())
@@ -138,13 +146,10 @@ public final class StateMachine {
       case UPDATE_MEMBERSHIP -> MembershipApplier.applyUpdate(state, command.getUpdateMembership());
       case DELIVER_MESSAGES -> messages.applyDelivery(command.getDeliverMessages());
       case ACKNOWLEDGE_MESSAGES -> messages.applyAcknowledgements(command.getAcknowledgeMessages());
-      case REPORT_CHILD,
-          STOP_CHILD,
-          REPEAT_MESSAGES,
-          UPDATE_TASK,
-          REPORT_ATTEMPT,
-          FIRE_TIMER,
-          KIND_NOT_SET ->
+      case REPORT_CHILD -> children.applyReport(command.getReportChild());
+      case STOP_CHILD -> children.applyStop(command.getStopChild());
+      case REPEAT_MESSAGES -> children.applyRepetition(command.getRepeatMessages());
+      case UPDATE_TASK, REPORT_ATTEMPT, FIRE_TIMER, KIND_NOT_SET ->
           throw new IllegalStateException(
               "The log holds a command that this release cannot apply.");
     };

@@ -5,8 +5,8 @@ import static dev.baton.protocol.Interruption.INTERRUPTION_STEP_TIMEOUT;
 import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
 import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
+import static dev.baton.protocol.StepKind.STEP_KIND_CHILD;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
-import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
 import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
@@ -42,7 +42,7 @@ public final class StepTransitions {
       StepResult.newBuilder().setOutcome(OUTCOME_SUCCEEDED).build();
 
   /** Most unknown outcomes are settled sooner, and those keep the order of the compensations. */
-  private static final long COMPENSATION_DEFERRAL_MILLIS = 10_000;
+  static final long COMPENSATION_DEFERRAL_MILLIS = 10_000;
 
   private final ShardState state;
   private final ApplyObserver observer;
@@ -127,6 +127,11 @@ public final class StepTransitions {
   void listEffect(OpenStep step) {
     OpenStepRecord.Builder record = step.getRecord().toBuilder();
     saveCall(step, record.setState(computeCallState(step, record)), null);
+  }
+
+  /** Saves a child step, which stays pending also when it is interrupted. */
+  void updateChildStep(OpenStep step, OpenStepRecord.Builder record) {
+    saveCall(step, record, null);
   }
 
   private void saveCall(
@@ -309,7 +314,7 @@ public final class StepTransitions {
       Completion completion,
       long receivedAtMillis) {
     ProgressEditor progress = state.getTasks().editProgress(task);
-    if (kind == STEP_KIND_EFFECT
+    if ((kind == STEP_KIND_EFFECT || kind == STEP_KIND_CHILD)
         && completion.getOutline().getInterruption() == INTERRUPTION_TASK_STOPPING
         && !state.isFormat3()) {
       progress.editMessage(message -> message.setHasDroppedEffect(true));
@@ -349,7 +354,7 @@ public final class StepTransitions {
   }
 
   private StepState computeCallState(OpenStep step, OpenStepRecord.Builder record) {
-    if (record.getKind() == STEP_KIND_QUERY || record.getState() == STEP_STATE_ACCEPTED) {
+    if (record.getKind() != STEP_KIND_EFFECT || record.getState() == STEP_STATE_ACCEPTED) {
       return record.getState();
     }
     int openAttemptCount = record.getOpenPermitTerm() == 0 ? 0 : 1;

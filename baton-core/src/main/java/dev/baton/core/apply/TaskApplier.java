@@ -4,6 +4,7 @@ import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_STALE_COMMAND;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_ID_CONFLICT;
+import static dev.baton.protocol.StepKind.STEP_KIND_CHILD;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
@@ -51,6 +52,7 @@ final class TaskApplier {
   private final StepTransitions steps;
   private final OwnershipApplier ownership;
   private final ResetApplier resets;
+  private final TaskMessenger messenger;
 
   TaskApplier(
       ShardState state, ApplyObserver observer, StepTransitions steps, OwnershipApplier ownership) {
@@ -60,6 +62,7 @@ final class TaskApplier {
     this.steps = steps;
     this.ownership = ownership;
     resets = new ResetApplier(state, steps);
+    messenger = new TaskMessenger(state, steps);
   }
 
   /** Adds an unsigned duration to a time, without overflow. */
@@ -92,6 +95,9 @@ final class TaskApplier {
             .setTraceParent(specification.getTraceParent())
             .setInputBytes(specification.getInput().size())
             .setIgnoresReplies(specification.getIgnoresReplies() && !state.isFormat3());
+    if (specification.hasParent()) {
+      header.setParent(specification.getParent());
+    }
     if (specification.getLabelsCount() > 0) {
       specification.getLabelsMap().forEach(header::putLabels);
     }
@@ -210,7 +216,10 @@ final class TaskApplier {
     return task.getProgress().buildMessage().getHasDroppedEffect()
         || task.getOpenSteps().stream()
             .map(OpenStep::getRecord)
-            .anyMatch(step -> step.getKind() == STEP_KIND_EFFECT && !step.getUninterruptible());
+            .anyMatch(
+                step ->
+                    (step.getKind() == STEP_KIND_EFFECT || step.getKind() == STEP_KIND_CHILD)
+                        && !step.getUninterruptible());
   }
 
   /** The owner replays the task's code up to its last recorded step, and then compensates. */
@@ -234,6 +243,7 @@ final class TaskApplier {
     }
     // After a retry, the only steps that are left to interrupt would be the detached effects.
     boolean isResumed = progress.getCompensating() && !state.isBeforeFormat5();
+    TaskState previousState = progress.getState();
     progress.setState(change.getState());
     if (change.getState() == TASK_STATE_SUSPENDED) {
       progress.editMessage(
@@ -258,6 +268,7 @@ final class TaskApplier {
     if (change.getState() != TASK_STATE_RUNNING) {
       state.getStops().recordStop(TaskHash.computeSlot(task.getId()));
     }
+    messenger.announceState(task, previousState, change);
     observer.onStateChanged(task);
   }
 
@@ -273,7 +284,18 @@ final class TaskApplier {
             RESULT_CODE_STALE_COMMAND, "The task with id=%s does not match the filter.", taskId);
   }
 
-  private CommandResult cancelTask(Task task, CancelRequested request) {
+  /** The owner replays the task's code to its end, and then compensates. */
+  void cancelCompletedTask(Task task, CancelRequested request) {
+    tasks
+        .editProgress(task)
+        .editMessage(
+            progress ->
+                progress.setCancelRequested(true).clearRetainedByParent().clearFinishedAtMillis());
+    state.appendEvent(task, HistoryEvent.newBuilder().setCancelRequested(request));
+    startCompensating(task, "Its parent has compensated the task.");
+  }
+
+  CommandResult cancelTask(Task task, CancelRequested request) {
     TaskProgress progress = task.getProgress().buildMessage();
     boolean followsTimeout =
         progress.getTimedOut()
@@ -393,7 +415,7 @@ final class TaskApplier {
     return CommandResults.OK;
   }
 
-  private CommandResult terminateTask(Task task, Attribution attribution) {
+  CommandResult terminateTask(Task task, Attribution attribution) {
     if (task.isFinished()) {
       return task.getProgress().getTerminated()
           ? CommandResults.DUPLICATE
@@ -413,7 +435,12 @@ final class TaskApplier {
   private void interruptTask(Task task, Set<Integer> detachedIndexes) {
     tasks.cancelTimeout(task);
     for (OpenStep step : task.getOpenSteps()) {
-      if (!mayContinue(step) && !detachedIndexes.contains(step.getIndex())) {
+      if (mayContinue(step) || detachedIndexes.contains(step.getIndex())) {
+        continue;
+      }
+      if (TaskMessenger.isMessageKind(step.getKind())) {
+        messenger.interruptStep(step);
+      } else {
         steps.interruptStep(step, INTERRUPTION_TASK_STOPPING);
       }
     }
@@ -429,6 +456,7 @@ final class TaskApplier {
         state.isFormat3()
             ? task.getProgress().getState() == TASK_STATE_COMPLETED
             : !task.getProgress().getTerminated();
-    return continuesEffects && step.getRecord().getKind() == STEP_KIND_EFFECT;
+    return continuesEffects
+        && (step.getKind() == STEP_KIND_EFFECT || step.getKind() == STEP_KIND_CHILD);
   }
 }

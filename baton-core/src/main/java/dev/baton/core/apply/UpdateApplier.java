@@ -54,6 +54,7 @@ final class UpdateApplier {
   private final CallApplier calls;
   private final DataLossApplier losses;
   private final LocalEffectApplier localEffects;
+  private final TaskMessenger messenger;
 
   UpdateApplier(
       String clusterName,
@@ -76,6 +77,7 @@ final class UpdateApplier {
     this.calls = calls;
     this.losses = losses;
     this.localEffects = localEffects;
+    messenger = new TaskMessenger(state, steps);
   }
 
   CommandResult applyUpdate(UpdateView update) {
@@ -266,6 +268,11 @@ final class UpdateApplier {
               OpenStepRecord.REQUEST_BYTES_FIELD_NUMBER,
               definition.requestBytes + definition.removedBodyBytes);
       openCall(task, stepIndex, definition, record);
+    } else if (TaskMessenger.isMessageKind(definition.kind)) {
+      messenger.openStep(
+          task,
+          definition.parseMessage(),
+          finishRecord(record, definition).parseMessage(OpenStepRecord.parser()).toBuilder());
     } else {
       state.getSteps().createStep(task, stepIndex, finishRecord(record, definition));
     }

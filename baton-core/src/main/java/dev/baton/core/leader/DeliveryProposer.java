@@ -25,7 +25,7 @@ record DeliveryProposer(LeaderContext context, GroupAssigner assigner, CallDispa
     for (Command command : batch.getCommandsList()) {
       versioned.addCommands(command.hasStartTask() ? assigner.selectVersion(command) : command);
       if (stopsTask(command) && !isRepeatedCancellation(command.getStopChild())) {
-        revokedTaskIds.add(command.getStopChild().getChildTaskId());
+        revokedTaskIds.add(command.getStopChild().getTaskId());
       }
     }
     dispatcher.proposeRevocation(
@@ -38,7 +38,7 @@ record DeliveryProposer(LeaderContext context, GroupAssigner assigner, CallDispa
 
   /** It revokes nothing, so that it delays no compensation. */
   private boolean isRepeatedCancellation(StopChild stop) {
-    Task child = context.state().getTasks().findLiveTask(stop.getChildTaskId());
+    Task child = context.state().getTasks().findLiveTask(stop.getTaskId());
     return stop.getAction() != CHILD_ACTION_TERMINATE
         && child != null
         && child.getProgress().getCancelRequested();

@@ -341,7 +341,12 @@ public final class ShardLeader implements ApplyObserver {
     context
         .proposals()
         .addCommand(
-            Command.newBuilder().setRecordDataLoss(loss).build(),
+            Command.newBuilder()
+                .setRecordDataLoss(
+                    loss.toBuilder()
+                        .setShard(context.settings().shard())
+                        .setShardCount(context.settings().shardCount()))
+                .build(),
             result -> isDataLossUnapplied = false);
   }
 

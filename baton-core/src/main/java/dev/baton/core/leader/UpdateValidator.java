@@ -20,6 +20,7 @@ import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.TaskMessageRules;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WaitWithdrawal;
 import dev.baton.protocol.plan.Plan;
@@ -109,7 +110,9 @@ final class UpdateValidator {
       }
       case STEP_KIND_LOCAL -> findSizeError("The result", step.getLocalValue());
       case STEP_KIND_SLEEP, STEP_KIND_SIGNAL, STEP_KIND_UPDATE -> null;
-      case STEP_KIND_CHILD, STEP_KIND_SEND_SIGNAL, STEP_KIND_UNSPECIFIED, UNRECOGNIZED ->
+      case STEP_KIND_CHILD, STEP_KIND_SEND_SIGNAL ->
+          TaskMessageRules.findError(step, task.getAncestorCount());
+      case STEP_KIND_UNSPECIFIED, UNRECOGNIZED ->
           "This server does not know kind=" + step.getKindValue() + ".";
     };
   }

@@ -69,6 +69,11 @@ public final class ResetPlanner {
                     ? STEP_KIND_EFFECT
                     : StepRules.getPublicKind(definition),
                 definition.getCompensable()));
+        if (!definition.getTargetTaskId().isEmpty()) {
+          refusalsByIndex.put(
+              event.getStepScheduled().getStepIndex(),
+              "step \"%s\" has reached another task".formatted(definition.getName()));
+        }
       }
       case STEP_COMPLETED -> addCompletion(event.getStepCompleted());
       case STEPS_DISCARDED -> addReset(event.getStepsDiscarded());

@@ -47,7 +47,7 @@ public final class AttachmentTable {
     this.tasks = tasks;
   }
 
-  /** {@code key} must be that of a queued signal, a saved outcome or a provisional decline. */
+  /** {@code key} must be that of a numbered record, which excludes the digest of a signal. */
   public void putValue(Task task, byte[] key, byte[] value) {
     transaction.putValue(Keyspace.INDEX, key, value);
     ByteString suffixes = findSuffixes(task);

@@ -5,6 +5,7 @@ import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import dev.baton.protocol.AttemptId;
 import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.ParentLink;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.TaskProgress;
 import java.util.List;
@@ -28,8 +29,17 @@ public final class DataLosses {
       return List.of();
     }
     return state.getRecord().getDataLossesList().stream()
-        .filter(loss -> task.getInstance() <= loss.getLastInstance())
+        .filter(loss -> isSurvivor(task, loss))
         .toList();
+  }
+
+  /** Returns whether {@code task} may have run in the writes of {@code loss}. */
+  static boolean isSurvivor(Task task, DataLoss loss) {
+    if (task.getInstance() <= loss.getLastInstance()) {
+      return true;
+    }
+    ParentLink parent = task.findParent();
+    return parent != null && parent.getMayHaveStarted();
   }
 
   /** Leaves out the losses after which an operator released the task before {@code stepIndex}. */

@@ -125,6 +125,10 @@ public final class OpenStep {
     return readText(OpenStepRecord.EFFECT_KEY_FIELD_NUMBER);
   }
 
+  public String getChildTaskId() {
+    return readText(OpenStepRecord.CHILD_TASK_ID_FIELD_NUMBER);
+  }
+
   public String getSignalName() {
     return readText(OpenStepRecord.SIGNAL_NAME_FIELD_NUMBER);
   }

@@ -185,7 +185,7 @@ public final class ShardState {
    */
   public boolean areTimeoutsHeld(Task task) {
     return isDataLossSuspected()
-        && task.getInstance() <= record.getDataLossesList().getLast().getLastInstance();
+        && DataLosses.isSurvivor(task, record.getDataLossesList().getLast());
   }
 
   /**
@@ -195,7 +195,9 @@ public final class ShardState {
     long lastInstance =
         record.getDataLossesCount() == 0
             ? 0
-            : record.getDataLossesList().getLast().getLastInstance();
+            : Math.max(
+                record.getDataLossesList().getLast().getLastInstance(),
+                record.getLastRestartedInstance());
     if (lastInstance <= lastFinishedSurvivorInstance) {
       return 0;
     }

@@ -49,10 +49,13 @@ public final class StateKeys {
   private static final byte SEARCH = 'L';
   private static final byte MEMBERSHIP = 'M';
   static final byte MESSAGE = 'O';
+  private static final byte RETAINED_CHILD = 'K';
   private static final byte SIGNAL_DIGEST_PART = 0;
   private static final byte SIGNAL_VALUE_PART = 1;
   private static final byte SAVED_OUTCOME_PART = 2;
   private static final byte PROVISIONAL_DECLINE_PART = 3;
+  private static final byte CHILD_START_PART = 8;
+  private static final byte CHILD_REPORT_PART = 9;
   private static final byte UPDATE_PART = 4;
 
   /** Among 50 million remembered IDs, a new one collides with a probability below 1e-21. */
@@ -203,7 +206,9 @@ public final class StateKeys {
         && indexKey[0] == ATTACHMENT
         && (indexKey[TASK_PART_OFFSET] == SIGNAL_VALUE_PART
             || indexKey[TASK_PART_OFFSET] == UPDATE_PART
-            || indexKey[TASK_PART_OFFSET] == PROVISIONAL_DECLINE_PART);
+            || indexKey[TASK_PART_OFFSET] == PROVISIONAL_DECLINE_PART
+            || indexKey[TASK_PART_OFFSET] == CHILD_START_PART
+            || indexKey[TASK_PART_OFFSET] == CHILD_REPORT_PART);
   }
 
   public static byte[] encodeSignalDigestKey(long instance, String name, String signalId) {
@@ -234,6 +239,22 @@ public final class StateKeys {
   public static byte[] encodeProvisionalDeclineKey(OpenStep step) {
     return encodeNumberedKey(
         ATTACHMENT, step.getTask().getInstance(), PROVISIONAL_DECLINE_PART, step.getIndex());
+  }
+
+  /** The start of an open step's child, which is sent again after a data loss. */
+  public static byte[] encodeChildStartKey(OpenStep step) {
+    return encodeNumberedKey(
+        ATTACHMENT, step.getTask().getInstance(), CHILD_START_PART, step.getIndex());
+  }
+
+  /** The final report of a child to its parent. */
+  public static byte[] encodeChildReportKey(long instance) {
+    return encodeNumberedKey(ATTACHMENT, instance, CHILD_REPORT_PART, 0);
+  }
+
+  public static byte[] encodeRetainedChildKey(long parentInstance, String childTaskId) {
+    byte[] id = childTaskId.getBytes(UTF_8);
+    return startKey(RETAINED_CHILD, parentInstance, id.length).put(id).array();
   }
 
   public static byte[] encodeExpiryKey(byte queue, long timeMillis, long instance) {

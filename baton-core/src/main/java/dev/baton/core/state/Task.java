@@ -13,9 +13,11 @@ import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.ParentLink;
 import dev.baton.protocol.QueuedSignal;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskHeader;
+import dev.baton.protocol.TaskMessageRules;
 import dev.baton.protocol.TaskProgress;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskSummary;
@@ -201,6 +203,28 @@ public final class Task extends TaskRecord {
         : "";
   }
 
+  /** Returns null unless this is a child task. */
+  public @Nullable ParentLink findParent() {
+    WireReader field = findHeaderField(TaskHeader.PARENT_FIELD_NUMBER);
+    return field.isPresent() ? field.getSlice().parseMessage(ParentLink.parser()) : null;
+  }
+
+  public TaskMessageRules.Sender describeSender() {
+    return TaskMessageRules.Sender.of(
+        getId(), findParent() != null, getInstance(), getStartedAtMillis());
+  }
+
+  public int getAncestorCount() {
+    ParentLink parent = findParent();
+    return parent == null ? 0 : parent.getDepth();
+  }
+
+  /** Returns whether the task has completed, and its parent can still compensate it. */
+  public boolean isRetainedByParent() {
+    return getProgress().getState() == TASK_STATE_COMPLETED
+        && getProgress().findField(TaskProgress.RETAINED_BY_PARENT_FIELD_NUMBER).isPresent();
+  }
+
   public Progress getProgress() {
     return new Progress(this);
   }
@@ -334,6 +358,10 @@ public final class Task extends TaskRecord {
     }
     if (group.record.hasOwner()) {
       summary.setOwner(group.record.getOwner());
+    }
+    ParentLink parent = findParent();
+    if (parent != null) {
+      summary.setParentTaskId(parent.getTaskId());
     }
     return summary.build();
   }

@@ -34,8 +34,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks of a shard. A task is live, and in memory, until it has finished and has no open step
- * or late success to wait for. It is then archived in the store.
+ * The tasks of a shard. A task is live, and in memory, until it has finished and has no open step,
+ * late success or parent to wait for. It is then archived in the store.
  */
 public final class TaskTable {
   private final List<Task> tasksChangedByCommand = new ArrayList<>();
@@ -273,7 +273,8 @@ public final class TaskTable {
       if (task.isFinished()
           && !task.isArchived()
           && task.getOpenStepCount() == 0
-          && !task.hasFlag(Flag.AWAITS_LATE_SUCCESS)) {
+          && !task.hasFlag(Flag.AWAITS_LATE_SUCCESS)
+          && !task.isRetainedByParent()) {
         archiveTask(task, nowMillis);
       }
       if (task.isArchived()) {

@@ -83,6 +83,15 @@ final class JsonCursor {
     return parser.getBooleanValue();
   }
 
+  int readPositiveInt() throws IOException {
+    checkArgument(
+        parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+            && parser.getNumberType() == JsonParser.NumberType.INT
+            && parser.getIntValue() > 0,
+        "expected a positive integer");
+    return parser.getIntValue();
+  }
+
   long readMillis() throws IOException {
     long maxMillis = StepRules.MAX_DURATION.toMillis();
     checkArgument(

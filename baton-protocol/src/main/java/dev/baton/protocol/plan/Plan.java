@@ -18,9 +18,13 @@ import java.util.function.Function;
  *
  * @param stages run in order; the steps of one stage run in parallel
  * @param referencedStepNames the steps whose results later requests use
+ * @param childRequests the requests of the plans that it runs as children
  */
 public record Plan(
-    boolean continueOnDecline, List<PlanStage> stages, Set<String> referencedStepNames) {
+    boolean continueOnDecline,
+    List<PlanStage> stages,
+    Set<String> referencedStepNames,
+    List<PlannedRequest> childRequests) {
   /** The name of the task type. */
   public static final String TASK_TYPE = "plan";
 
@@ -41,7 +45,7 @@ public record Plan(
 
   /** Lists the requests of all effects, queries and compensations, for validation. */
   public List<PlannedRequest> listRequests() {
-    List<PlannedRequest> requests = new ArrayList<>();
+    List<PlannedRequest> requests = new ArrayList<>(childRequests);
     for (PlanStage stage : stages) {
       for (PlanStep step : stage.getStepsList()) {
         StepDefinition definition = step.getDefinition();

@@ -11,6 +11,8 @@ import dev.baton.protocol.PlanStep;
 import dev.baton.protocol.RequestValues;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
+import dev.baton.protocol.TaskMessageRules;
+import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.ValueReference;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
@@ -30,9 +32,13 @@ public final class PlanParser {
   private final Set<String> stepNames = new HashSet<>();
   private final Set<String> stepNamesWithValue = new HashSet<>();
   private final Set<String> referencedStepNames = new HashSet<>();
+  private final Set<String> childStepNames = new HashSet<>();
+  private final List<Plan.PlannedRequest> childRequests = new ArrayList<>();
+  private final int depth;
   private boolean continueOnDecline;
 
-  private PlanParser(JsonCursor cursor) {
+  private PlanParser(JsonCursor cursor, int depth) {
+    this.depth = depth;
     this.cursor = cursor;
   }
 
@@ -43,10 +49,15 @@ public final class PlanParser {
    * @throws InvalidPlanException if the plan is malformed or exceeds a limit
    */
   public static Plan parsePlan(ByteString input) {
+    return parsePlan(input, /* depth= */ 0);
+  }
+
+  /** {@code depth} is the number of plans that enclose {@code input}. */
+  private static Plan parsePlan(ByteString input, int depth) {
     try (JsonParser parser = JsonCodec.PAYLOAD.createParser(input.toByteArray())) {
       try {
         parser.nextToken();
-        Plan plan = new PlanParser(new JsonCursor(parser, input)).readPlan();
+        Plan plan = new PlanParser(new JsonCursor(parser, input), depth).readPlan();
         checkArgument(parser.nextToken() == null, "unexpected content after the plan");
         return plan;
       } catch (IllegalArgumentException e) {
@@ -60,7 +71,11 @@ public final class PlanParser {
   private Plan readPlan() throws IOException {
     Set<String> fieldNames = cursor.readObject(this::readPlanField);
     checkArgument(fieldNames.contains("steps"), "\"steps\" is required");
-    return new Plan(continueOnDecline, List.copyOf(stages), Set.copyOf(referencedStepNames));
+    return new Plan(
+        continueOnDecline,
+        List.copyOf(stages),
+        Set.copyOf(referencedStepNames),
+        List.copyOf(childRequests));
   }
 
   private void readPlanField(String fieldName) throws IOException {
@@ -113,7 +128,28 @@ public final class PlanParser {
           step.getCompensationValues(),
           name -> name.equals(stepName) || stepNamesWithValue.contains(name));
     }
+    checkArgument(
+        !step.hasRecipientStepName() || childStepNames.contains(step.getRecipientStepName()),
+        "step \"%s\" is not an earlier child step",
+        step.getRecipientStepName());
+    if (step.getDefinition().hasChild()) {
+      registerChild(step);
+    }
     return step;
+  }
+
+  /** A child that is a plan is validated with its parent, with samples for its references. */
+  private void registerChild(PlanStep step) {
+    TaskMessageRules.checkDepth(depth + 1);
+    childStepNames.add(step.getDefinition().getName());
+    TaskSpecification child = step.getDefinition().getChild();
+    if (child.getType().equals(Plan.TASK_TYPE)) {
+      ByteString input =
+          RequestTemplate.ofPayload(child.getInput(), step.getRequestValues())
+              .createSample()
+              .getBody();
+      childRequests.addAll(parsePlan(input, depth + 1).listRequests());
+    }
   }
 
   private void registerName(String name) {
@@ -129,7 +165,7 @@ public final class PlanParser {
         Iterables.concat(values.getPathValuesList(), values.getBodyValuesList())) {
       checkArgument(
           hasValue.test(reference.getStepName()),
-          "step \"%s\" is not an earlier signal, query or awaited effect",
+          "step \"%s\" is not an earlier signal, child, query or awaited effect",
           reference.getStepName());
       referencedStepNames.add(reference.getStepName());
     }
@@ -138,7 +174,9 @@ public final class PlanParser {
   private void addStage(PlanStage stage) {
     stages.add(stage);
     for (PlanStep step : stage.getStepsList()) {
-      if (step.getDefinition().getKind() != StepKind.STEP_KIND_SLEEP && !step.getDetached()) {
+      if (step.getDefinition().getKind() != StepKind.STEP_KIND_SLEEP
+          && step.getDefinition().getKind() != StepKind.STEP_KIND_SEND_SIGNAL
+          && !step.getDetached()) {
         stepNamesWithValue.add(step.getDefinition().getName());
       }
     }

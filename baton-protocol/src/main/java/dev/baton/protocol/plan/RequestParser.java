@@ -63,9 +63,11 @@ final class RequestParser {
       case "content_type" -> request.setContentType(cursor.readString());
       case "body" -> readBody();
       case "text_body" -> request.setBody(ByteString.copyFromUtf8(cursor.readString()));
-      case "path_values" -> cursor.readObject(name -> values.addPathValues(readReference(name)));
+      case "path_values" ->
+          cursor.readObject(name -> values.addPathValues(readReference(cursor, name)));
       case "body_values" ->
-          cursor.readObject(target -> values.addBodyValues(readReference(checkPointer(target))));
+          cursor.readObject(
+              target -> values.addBodyValues(readReference(cursor, checkPointer(target))));
       default ->
           throw JsonCursor.rejectField(
               fieldName,
@@ -79,7 +81,7 @@ final class RequestParser {
     request.getBodyInInputBuilder().setOffset(offset).setLength(request.getBody().size());
   }
 
-  private ValueReference readReference(String target) throws IOException {
+  static ValueReference readReference(JsonCursor cursor, String target) throws IOException {
     Map<String, String> fields = new HashMap<>();
     cursor.readObject(
         name -> {
@@ -97,7 +99,7 @@ final class RequestParser {
         .build();
   }
 
-  private static String checkPointer(String pointer) {
+  static String checkPointer(String pointer) {
     return JsonPointer.compile(pointer).toString();
   }
 }

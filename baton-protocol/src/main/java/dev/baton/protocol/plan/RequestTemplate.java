@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import dev.baton.protocol.PathTemplate;
 import dev.baton.protocol.PlanStep;
 import dev.baton.protocol.ProviderRequest;
@@ -27,6 +28,11 @@ public record RequestTemplate(ProviderRequest request, RequestValues values) {
 
   public static RequestTemplate ofCall(PlanStep step) {
     return new RequestTemplate(step.getDefinition().getRequest(), step.getRequestValues());
+  }
+
+  /** The template's body is a child's input or a signal's value. */
+  public static RequestTemplate ofPayload(ByteString json, RequestValues values) {
+    return new RequestTemplate(ProviderRequest.newBuilder().setBody(json).build(), values);
   }
 
   public static RequestTemplate ofCompensation(PlanStep step) {

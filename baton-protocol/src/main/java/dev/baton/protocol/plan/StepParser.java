@@ -21,6 +21,10 @@ final class StepParser {
           Set.of("name", "signal", "timeout_ms"),
           "update",
           Set.of("name", "update", "timeout_ms"),
+          "child",
+          Set.of("name", "child", "compensation"),
+          "send_signal",
+          Set.of("name", "send_signal"),
           "sleep_ms",
           Set.of("name", "sleep_ms"));
 
@@ -47,12 +51,14 @@ final class StepParser {
           definition.setKind(StepKind.STEP_KIND_UPDATE).setSignalName(cursor.readName());
       case "sleep_ms" ->
           definition.setKind(StepKind.STEP_KIND_SLEEP).setDurationMillis(cursor.readMillis());
+      case "child" -> new MessageParser(cursor, step, definition).readChild();
+      case "send_signal" -> new MessageParser(cursor, step, definition).readSignal();
       case "timeout_ms" -> definition.setDurationMillis(cursor.readMillis());
       case "await_outcome" -> step.setDetached(!cursor.readBoolean());
       default ->
           throw JsonCursor.rejectField(
               fieldName,
-              "name, effect, query, sleep_ms, signal, update, compensation, timeout_ms or await_outcome");
+              "name, effect, query, sleep_ms, signal, update, child, send_signal, compensation, timeout_ms or await_outcome");
     }
   }
 
@@ -83,6 +89,6 @@ final class StepParser {
       }
     }
     throw new IllegalArgumentException(
-        "a step requires one of effect, query, sleep_ms, signal, update or parallel");
+        "a step requires one of effect, query, sleep_ms, signal, update , child, send_signal or parallel");
   }
 }

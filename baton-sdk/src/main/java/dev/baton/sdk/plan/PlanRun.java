@@ -2,18 +2,24 @@ package dev.baton.sdk.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.Messages;
 import dev.baton.protocol.PlanStage;
 import dev.baton.protocol.PlanStep;
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.plan.Plan;
 import dev.baton.protocol.plan.RequestTemplate;
+import dev.baton.sdk.ChildFuture;
+import dev.baton.sdk.ChildTask;
+import dev.baton.sdk.ChildTaskFailedException;
 import dev.baton.sdk.EffectDeclinedException;
 import dev.baton.sdk.EffectNotAppliedException;
 import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.ProviderReply;
+import dev.baton.sdk.SignalRefusedException;
 import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.TaskContext;
@@ -41,6 +47,7 @@ final class PlanRun {
 
   private final Map<String, StepFuture<?>> referencedSteps = new HashMap<>();
   private final List<String> declinedStepNames = new ArrayList<>();
+  private Map<String, String> childIdsByStepName = Map.of();
 
   private long retainedBytes;
 
@@ -121,6 +128,13 @@ final class PlanRun {
                   name, definition.getSignalName(), JsonPayload.class, duration));
       case STEP_KIND_EFFECT ->
           retainIfReferenced(context.startEffect(name, createCall(step, duration)));
+      case STEP_KIND_CHILD -> retainIfReferenced(startChild(step));
+      case STEP_KIND_SEND_SIGNAL ->
+          context.startSignalSend(
+              name,
+              findRecipient(step),
+              definition.getSignalName(),
+              new JsonPayload(resolvePayload(step, definition.getSignalValue())));
       case STEP_KIND_QUERY ->
           retainIfReferenced(context.startQuery(name, createCall(step, duration)));
       default ->
@@ -139,6 +153,45 @@ final class PlanRun {
       request = request.withCompensation(reply -> createRequest(name, compensation));
     }
     return request;
+  }
+
+  private StepFuture<?> startChild(PlanStep step) {
+    String name = step.getDefinition().getName();
+    TaskSpecification child = step.getDefinition().getChild();
+    child = child.toBuilder().setInput(resolvePayload(step, child.getInput())).build();
+    // A result that nothing refers to may be omitted at the history limit.
+    Class<?> resultType = referencedStepNames.contains(name) ? JsonPayload.class : Void.class;
+    ChildTask<?> request = ChildTask.of(child, resultType);
+    if (step.hasCompensation()) {
+      RequestTemplate compensation = RequestTemplate.ofCompensation(step);
+      request = request.withCompensation(result -> createRequest(name, compensation));
+    }
+    ChildFuture<?> future = context.startChildTask(name, request);
+    if (childIdsByStepName.isEmpty()) {
+      childIdsByStepName = new HashMap<>();
+    }
+    childIdsByStepName.put(name, future.getTaskId());
+    return future;
+  }
+
+  private String findRecipient(PlanStep step) {
+    if (step.hasRecipientStepName()) {
+      return requireNonNull(childIdsByStepName.get(step.getRecipientStepName()));
+    }
+    String taskId =
+        step.getIsForParent() ? context.getParentTaskId() : step.getDefinition().getTargetTaskId();
+    if (taskId == null) {
+      throw new SignalRefusedException(step.getDefinition().getName(), "The task has no parent.");
+    }
+    return taskId;
+  }
+
+  private ByteString resolvePayload(PlanStep step, ByteString json) {
+    return createRequest(
+            step.getDefinition().getName(),
+            RequestTemplate.ofPayload(json, step.getRequestValues()))
+        .getProviderRequest()
+        .getBody();
   }
 
   private StepFuture<?> retainIfReferenced(StepFuture<?> future) {
@@ -161,7 +214,10 @@ final class PlanRun {
       } else if (isRetained && result instanceof JsonPayload value) {
         retainedBytes += value.bytes().size();
       }
-    } catch (EffectDeclinedException | EffectNotAppliedException e) {
+    } catch (EffectDeclinedException
+        | EffectNotAppliedException
+        | ChildTaskFailedException
+        | SignalRefusedException e) {
       if (!continueOnDecline) {
         throw e;
       }

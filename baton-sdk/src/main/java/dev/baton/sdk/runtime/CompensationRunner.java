@@ -6,6 +6,8 @@ import com.google.common.collect.Sets;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
+import dev.baton.sdk.ChildCompensation;
+import dev.baton.sdk.ChildTask;
 import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.LocalStep;
 import dev.baton.sdk.StepRequest;
@@ -236,6 +238,18 @@ final class CompensationRunner {
               .addStep(
                   linkAttempt(
                       StepDefinitions.createCall(name, StepKind.STEP_KIND_EFFECT, call),
+                      effectName));
+      case ChildTask<?> child ->
+          scheduler
+              .getExecution()
+              .addStep(linkAttempt(ScheduledChild.defineStep(scheduler, name, child), effectName));
+      case ChildCompensation child ->
+          scheduler
+              .getExecution()
+              .addStep(
+                  linkAttempt(
+                      StepDefinitions.createStep(name, StepKind.STEP_KIND_CHILD, null)
+                          .setTargetTaskId(child.childTaskId()),
                       effectName));
       case LocalStep<?> localStep ->
           localSteps.startCompensation(

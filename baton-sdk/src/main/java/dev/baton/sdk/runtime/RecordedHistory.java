@@ -41,6 +41,7 @@ final class RecordedHistory {
   private final long startedAtMillis;
   private final String traceParent;
   private final Set<String> startLabelKeys;
+  private final @Nullable String parentTaskId;
   private TaskType taskType;
   private final Map<String, RecordedStep> stepsByName = new LinkedHashMap<>();
   private ByteString input;
@@ -61,6 +62,7 @@ final class RecordedHistory {
     traceParent = specification.getTraceParent();
     startLabelKeys = Set.copyOf(specification.getLabelsMap().keySet());
     input = specification.getInput();
+    parentTaskId = specification.hasParent() ? specification.getParent().getTaskId() : null;
     // By step index. An operator's outcome can precede an effect's last auxiliary step.
     Map<Integer, LocalEffect> localEffects = new HashMap<>();
     List<Step> stepsByIndex = new ArrayList<>();
@@ -126,6 +128,10 @@ final class RecordedHistory {
 
   long getStartedAtMillis() {
     return startedAtMillis;
+  }
+
+  @Nullable String getParentTaskId() {
+    return parentTaskId;
   }
 
   Set<String> getStartLabelKeys() {

@@ -10,6 +10,8 @@ import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
+import dev.baton.sdk.ChildFuture;
+import dev.baton.sdk.ChildTask;
 import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.LocalStep;
 import dev.baton.sdk.Scope;
@@ -145,6 +147,44 @@ class ReplayingContext implements TaskContext {
     return startStep(
         StepDefinitions.createCall(qualifyName(stepName), StepKind.STEP_KIND_QUERY, request),
         request.getReplyType());
+  }
+
+  @Override
+  public <T> ChildFuture<T> startChildTask(String stepName, ChildTask<T> request) {
+    scheduler.checkCaller();
+    var child =
+        new ScheduledChild<>(
+            startStep(
+                ScheduledChild.defineStep(scheduler, qualifyName(stepName), request),
+                request.getResultType()));
+    if (request.getCompensation() != null) {
+      registerEffect(child.future(), request.getCompensation(), List.of());
+      return child;
+    }
+    if (scope != null) {
+      scope.addEffect(child.future().step());
+    }
+    compensations.addCompensation(
+        child.future().step(), child::buildOwnCompensation, List.of(), scope);
+    return child;
+  }
+
+  @Override
+  public @Nullable String getParentTaskId() {
+    return history.getParentTaskId();
+  }
+
+  @Override
+  public StepFuture<?> startSignalSend(
+      String stepName, String taskId, String signalName, @Nullable Object value) {
+    StepRules.checkName(taskId);
+    StepRules.checkName(signalName);
+    return startStep(
+        StepDefinitions.createStep(qualifyName(stepName), StepKind.STEP_KIND_SEND_SIGNAL, null)
+            .setTargetTaskId(taskId)
+            .setSignalName(signalName)
+            .setSignalValue(Payloads.encodeValue(value)),
+        Void.class);
   }
 
   @Override
@@ -491,6 +531,9 @@ class ReplayingContext implements TaskContext {
     if (UpdateWaits.unwrapFuture(future) instanceof SignalWaits.Wait<?> wait
         && wait.getScheduler().equals(scheduler)) {
       return wait.renewIfWithdrawn(stepIndex);
+    }
+    if (future instanceof ScheduledChild<?> child) {
+      return unwrapFuture(child.future(), stepIndex);
     }
     if (future instanceof ScheduledStep<?> scheduled && scheduled.scheduler().equals(scheduler)) {
       return scheduled;

@@ -46,6 +46,9 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
       // Decoded on the first run too, so that the code sees the same value as on replay.
       return Payloads.decodeValue(payload, valueType);
     }
+    if (result.hasChild()) {
+      return decodeChildResult(result);
+    }
     if (valueType == ProviderReply.class) {
       return valueType.cast(convertReply(result));
     }
@@ -64,6 +67,18 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
       throw result.hasResponse()
           ? new IllegalStateException(message, e)
           : new InvalidSignalException(message);
+    }
+  }
+
+  private T decodeChildResult(StepResult result) {
+    if (result.getChild().getResultOmitted() && valueType != Void.class) {
+      throw new IllegalStateException(
+          describeUnreadableValue("the child's result exceeded this task's history limit"));
+    }
+    try {
+      return Payloads.decodeValue(result.getValue(), valueType);
+    } catch (InvalidJsonException e) {
+      throw new IllegalStateException(describeUnreadableValue(e.getMessage()), e);
     }
   }
 
@@ -96,7 +111,9 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
           .createException(step.getName());
     }
     if (result.getOutcome() == Outcome.OUTCOME_DECLINED) {
-      return new EffectDeclinedException(step.getName(), convertReply(result));
+      return result.hasChild() || !result.getRefusal().isEmpty()
+          ? ScheduledChild.createFailure(step)
+          : new EffectDeclinedException(step.getName(), convertReply(result));
     }
     return switch (result.getInterruption()) {
       case INTERRUPTION_TASK_STOPPING -> new TaskCancelledException(step.getName());

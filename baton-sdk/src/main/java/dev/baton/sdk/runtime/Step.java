@@ -27,6 +27,7 @@ final class Step {
   private volatile boolean isDetached;
   private volatile boolean isDeferred;
   private final @Nullable LocalEffect localEffect;
+  private final @Nullable String childTaskId;
 
   Step(StepDefinition definition, int index) {
     name = definition.getName();
@@ -40,11 +41,20 @@ final class Step {
     isWait =
         definition.getKind() == StepKind.STEP_KIND_SLEEP
             || StepRules.consumesSignal(definition.getKind());
-    isForwardEffect = definition.getKind() == StepKind.STEP_KIND_EFFECT && !isCompensation;
+    childTaskId =
+        definition.getKind() == StepKind.STEP_KIND_CHILD ? definition.getTargetTaskId() : null;
+    isForwardEffect =
+        (definition.getKind() == StepKind.STEP_KIND_EFFECT || childTaskId != null)
+            && !isCompensation;
   }
 
   String getName() {
     return name;
+  }
+
+  /** Returns null unless the step starts or compensates a child task. */
+  @Nullable String getChildTaskId() {
+    return childTaskId;
   }
 
   int getIndex() {

@@ -26,6 +26,9 @@ final class StepComparison {
     if (!recorded.getSignalName().equals(requested.getSignalName())) {
       return "signal name";
     }
+    if (!recorded.getTargetTaskId().isEmpty()) {
+      return findMessageDifference(recorded, requested);
+    }
     ProviderRequest recordedRequest = recorded.getRequest();
     ProviderRequest request = requested.getRequest();
     String difference =
@@ -46,6 +49,25 @@ final class StepComparison {
       }
     }
     return null;
+  }
+
+  /** A child keeps its recorded ID, labels, timeout and type version. */
+  private static @Nullable String findMessageDifference(
+      StepDefinition recorded, StepDefinition requested) {
+    if (recorded.hasChild()) {
+      if (!recorded.getChild().getType().equals(requested.getChild().getType())) {
+        return "child type";
+      }
+      return isSameBody(recorded.getChild().getInput(), requested.getChild().getInput())
+          ? null
+          : "child input";
+    }
+    if (!recorded.getTargetTaskId().equals(requested.getTargetTaskId())) {
+      return "recipient";
+    }
+    return isSameBody(recorded.getSignalValue(), requested.getSignalValue())
+        ? null
+        : "signal value";
   }
 
   private static ProviderRequest selectComparedFields(ProviderRequest request) {

@@ -52,6 +52,10 @@ final class StepScheduler {
     return history.getStartedAtMillis();
   }
 
+  boolean isChildTask() {
+    return history.getParentTaskId() != null;
+  }
+
   boolean isLimitedToRecordedSteps() {
     return isLimitedToRecordedSteps;
   }

@@ -138,6 +138,10 @@ final class TaskRunner {
         StateChanged.newBuilder()
             .setState(TaskState.TASK_STATE_COMPLETED)
             .setResult(Payloads.encodeValue(result))
+            .setHasNoCompensations(
+                history.getParentTaskId() != null
+                    && compensations.isEmpty()
+                    && !compensations.needsReplay())
             .build();
     if (compensationRunner == null && !history.hasCompensationAttempts()) {
       return completion;

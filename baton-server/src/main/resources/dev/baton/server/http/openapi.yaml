@@ -694,7 +694,7 @@ components:
       enum: [running, suspended, compensating, completed, failed, cancelled, compensation_failed]
     StepKind:
       type: string
-      enum: [effect, query, local, sleep, signal, update]
+      enum: [effect, query, local, sleep, signal, child, send_signal, update]
     StepState:
       type: string
       enum: [pending, accepted, unresolved, completed]
@@ -850,6 +850,7 @@ components:
         owner_epoch: {type: integer, format: int64}
         owner_region: {type: string, nullable: true}
         owner_worker: {type: string}
+        parent_task_id: {type: string, description: Only for a child task.}
         labels: {type: object, additionalProperties: {type: string}}
         started_at: {type: string, format: date-time}
         finished_at: {type: string, format: date-time}
@@ -893,6 +894,9 @@ components:
         conflicted: {type: boolean}
         compensated_step: {type: string, description: The step that this compensation reverses.}
         discarded: {type: boolean}
+        child_task_id: {type: string, description: The child that this step starts or compensates.}
+        child_type: {type: string}
+        recipient_task_id: {type: string, description: The task to which this step sends a signal.}
         update: {type: string}
         reply: {$ref: "#/components/schemas/UpdateReply"}
         resolved_by: {$ref: "#/components/schemas/Attribution"}
@@ -916,6 +920,9 @@ components:
         body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
         body_omitted: {type: boolean}
         headers: {type: object, additionalProperties: {type: string}, description: The reply headers that the request named.}
+        child_state: {type: string, description: The TaskState in which the step's child has ended.}
+        reason: {type: string, description: "The child's reason, or why a child or a signal was refused."}
+        value_omitted: {type: boolean, description: The child's result exceeded the history limit.}
         update_id: {type: string}
         value: {description: Any JSON value., nullable: true}
     Event:
@@ -931,6 +938,10 @@ components:
         deferred: {type: boolean, description: The remaining compensations no longer wait for this one.}
         first_step_index: {type: integer, description: The first step that a reset discarded.}
         end_step_index: {type: integer, description: The index after the last step that a reset discarded.}
+        parent_task_id: {type: string}
+        child_task_id: {type: string}
+        child_type: {type: string}
+        recipient_task_id: {type: string}
         type: {type: string}
         labels: {type: object, additionalProperties: {type: string}}
         timeout_ms: {type: integer, format: int64}

@@ -1,5 +1,6 @@
 package dev.baton.server.http;
 
+import static dev.baton.protocol.StepKind.STEP_KIND_CHILD;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
@@ -314,6 +315,27 @@ class ConsoleTest {
     assertThat(signal.getName()).isEqualTo("manager/approval");
     assertThat(signal.getSignalId()).isEqualTo("second/1");
     assertThat(signal.getValue().toStringUtf8()).isEqualTo("{\"amount\": 19.90}");
+  }
+
+  @Test
+  void linksATaskToItsParentAndItsChild() {
+    TaskSnapshot.Builder task =
+        ConsoleSamples.createWaitingTask(TASK_ID, TASK_STATE_RUNNING).toBuilder();
+    task.getSummaryBuilder().setParentTaskId("journey-1");
+    task.getEventsBuilderList()
+        .getLast()
+        .getStepScheduledBuilder()
+        .getDefinitionBuilder()
+        .setKind(STEP_KIND_CHILD)
+        .clearSignalName()
+        .setTargetTaskId("leg-1");
+    api.cluster.task = task.build();
+
+    for (String linkedTaskId : List.of("journey-1", "leg-1")) {
+      openTask(api);
+      browser.clickLabel(linkedTaskId);
+      browser.waitForText("Task " + linkedTaskId);
+    }
   }
 
   @Test

@@ -105,6 +105,7 @@ public final class EventDocuments {
       throws IOException {
     json.writeStringField("type", task.getType());
     json.writeTextMap("labels", task.getLabelsMap());
+    json.writeOptionalText("parent_task_id", task.getParent().getTaskId());
     json.writeOptionalNumber("timeout_ms", task.getTimeoutMillis());
     json.writeOptionalText("traceparent", task.getTraceParent());
     if (includePayloads) {
@@ -128,6 +129,8 @@ public final class EventDocuments {
                         Collectors.mapping(Header::getValue, Collectors.joining(", ")))));
       }
       json.writePayload("body", request.getBody());
+      json.writePayload("input", step.getDefinition().getChild().getInput());
+      json.writePayload("value", step.getDefinition().getSignalValue());
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.baton.server.http.document;
 
+import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
+
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.baton.protocol.Interruption;
@@ -40,6 +42,12 @@ final class StepFields {
     json.writeOptionalText(
         definition.getKind() == StepKind.STEP_KIND_UPDATE ? UPDATE : SIGNAL,
         definition.getSignalName());
+    if (!definition.getTargetTaskId().isEmpty()) {
+      json.writeStringField(
+          definition.getKind() == StepKind.STEP_KIND_CHILD ? "child_task_id" : "recipient_task_id",
+          definition.getTargetTaskId());
+      json.writeOptionalText("child_type", definition.getChild().getType());
+    }
     if (definition.hasDurationMillis()) {
       json.writeNumberField("duration_ms", definition.getDurationMillis());
     }
@@ -61,6 +69,16 @@ final class StepFields {
           "interruption", EnumNames.INTERRUPTIONS.getName(result.getInterruption()));
     }
     json.writeOptionalText("update_id", result.getUpdateId());
+    if (result.hasChild()) {
+      json.writeStringField(
+          "child_state", EnumNames.TASK_STATES.getName(result.getChild().getState()));
+      json.writeOptionalText("reason", result.getChild().getReason());
+      if (result.getChild().getResultOmitted()) {
+        json.writeBooleanField("value_omitted", true);
+      }
+    } else if (result.getOutcome() == OUTCOME_DECLINED) {
+      json.writeOptionalText("reason", result.getRefusal());
+    }
     writeResponse(json, result.getResponse(), includePayloads);
     if (includePayloads) {
       json.writePayload("value", result.getValue());

@@ -17,6 +17,7 @@ public final class TaskDocuments {
     json.writeNumberField("owner_epoch", task.getOwnerEpoch());
     json.writeStringField("owner_region", task.hasOwner() ? task.getOwner().getRegion() : null);
     json.writeOptionalText("owner_worker", task.getOwner().getWorkerName());
+    json.writeOptionalText("parent_task_id", task.getParentTaskId());
     json.writeTextMap("labels", task.getLabelsMap());
     json.writeOptionalTime("started_at", task.getStartedAtMillis());
     json.writeOptionalTime("finished_at", task.getFinishedAtMillis());

@@ -5,6 +5,7 @@ import {
   createBadge,
   createElement,
   createProperties,
+  createTaskLink,
   createTime,
   createToolbar,
   formatLabels,
@@ -14,14 +15,14 @@ import { createEffectLink } from "./effect.js";
 import { PagedTable } from "./paged-table.js";
 import { convertStepToEffect, createResolveButton } from "./resolution.js";
 import { createActionButtons } from "./task-actions.js";
-import { Timeline, formatRequest, renderResult, renderStepState } from "./timeline.js";
+import { Timeline, renderAction, renderResult, renderStepState } from "./timeline.js";
 
 const STEPS_PER_PAGE = 100;
 
 function createStepColumns(taskId) {
   return {
     Step: (step) => step.name,
-    Action: formatRequest,
+    Action: renderAction,
     State: renderStepState,
     Outcome: (step) =>
       step.state === "unresolved" && step.effect_key
@@ -64,6 +65,7 @@ function renderSummary(task, actionButtons) {
         task.held && " held after a data loss",
       ],
       Reason: task.reason,
+      Parent: task.parent_task_id && createTaskLink(task.parent_task_id),
       Type: [task.type, task.type_version && ` v${task.type_version}`],
       Owner: task.owner_region && `${task.owner_worker} in region ${task.owner_region}`,
       "Owner epoch": task.owner_epoch,

@@ -1,6 +1,6 @@
 // History events as a table.
 
-import { createBadge, createElement, createTime, formatAttribution } from "./dom.js";
+import { createBadge, createElement, createTaskLink, createTime, formatAttribution } from "./dom.js";
 import { PagedTable } from "./paged-table.js";
 import { mayReadPayloads } from "./session.js";
 
@@ -8,7 +8,7 @@ const EVENTS_PER_PAGE = 200;
 const PAYLOAD_FIELDS = ["input", "body", "value", "reply"];
 const PAYLOAD_LABELS = {
   started: () => "input",
-  step_scheduled: (event) => event.provider && "request",
+  step_scheduled: (event) => (event.provider || event.child_type || event.recipient_task_id) && "request",
   step_completed: () => "result",
   effect_progressed: (event) => event.state === "accepted" && "reply",
   state_changed: (event) => event.state === "completed" && "result",
@@ -17,7 +17,7 @@ const PAYLOAD_LABELS = {
 };
 const DESCRIPTIONS = {
   started: (event) => `type ${event.type}`,
-  step_scheduled: formatRequest,
+  step_scheduled: renderAction,
   step_completed: (event) => [
     renderResult(event.result),
     event.attempt_count && `, attempts: ${event.attempt_count}`,
@@ -41,9 +41,14 @@ const DESCRIPTIONS = {
     event.acknowledged ? "Acknowledged." : "A late report contradicts the saved outcome.",
 };
 
+export function renderAction(step) {
+  const taskId = step.child_task_id ?? step.recipient_task_id;
+  return [formatRequest(step), taskId && [" ", createTaskLink(taskId)]];
+}
+
 export function formatRequest(step) {
   const duration = step.duration_ms !== undefined && `${step.duration_ms} ms`;
-  return [step.provider ?? step.kind, step.method, step.path, step.signal ?? step.update, duration]
+  return [step.provider ?? step.kind, step.child_type, step.method, step.path, step.signal ?? step.update, duration]
     .filter(Boolean)
     .join(" ");
 }
@@ -58,7 +63,7 @@ export function renderStepState({ state, reason, conflicted, discarded }) {
 }
 
 export function renderResult(result) {
-  return result && [createBadge(result.outcome), " ", result.status_code ?? result.interruption];
+  return result && [createBadge(result.outcome), " ", result.status_code ?? result.interruption ?? result.reason];
 }
 
 export class Timeline {

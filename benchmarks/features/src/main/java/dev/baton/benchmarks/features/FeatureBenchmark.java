@@ -25,8 +25,7 @@ public final class FeatureBenchmark implements Callable<Void> {
     REPLAY,
     LOAD,
     BACKLOG,
-    REPAIR,
-    WAITS,
+    REPAIR, CHILDREN, WAITS,
     FINISHED,
     LIVE
   }
@@ -64,7 +63,9 @@ public final class FeatureBenchmark implements Callable<Void> {
       description = "repair: the task counts of a bulk action.")
   private List<Integer> bulkTaskCounts = List.of(70, 4_300);
 
-  @Option(names = "--waits", split = ",", description = "waits: the numbers of waiting clients.")
+  @Option(names = "--children", split = ",", description = "children: the child counts of a parent.") private List<Integer> childCounts = List.of(1, 100, 1_000);
+
+@Option(names = "--waits", split = ",", description = "waits: the numbers of waiting clients.")
   private List<Integer> waitCounts = List.of(100, 10_000);
 
   @Option(names = "--finished-tasks", split = ",", description = "finished: task counts.")
@@ -134,7 +135,7 @@ public final class FeatureBenchmark implements Callable<Void> {
           benchmark.measureStepCounts(stepCounts);
         }
       }
-      case WAITS -> {
+      case CHILDREN -> { try (var client = new BatonClient(environment.cluster().createEndpoint("client"))) { new ChildBenchmark(environment, client, repeatCount).measureCounts(childCounts); } } case WAITS -> {
         try (var resources = new ResourceScope()) {
           List<BatonClient> clients = new ArrayList<>();
           for (int index = 0; index < environment.cluster().getServers().size(); index++) {

@@ -63,7 +63,9 @@ final class Timings {
         measureOperations(count, Concurrency.THREAD_COUNT, request));
   }
 
-  /** Prints and clears the results. A cell has the median duration and mean CPU time, in ms. */
+  void recordDuration(String feature, String interfaceName, Object size, long nanos) { recordCell(feature + " | " + interfaceName, size, formatMillis(nanos)); }
+
+/** Prints and clears the results. A cell has the median duration and mean CPU time, in ms. */
   void flushTable() {
     Set<String> sizes = cells.columnKeySet();
     var table = new StringBuilder("| Feature | Interface | " + String.join(" | ", sizes) + " |\n");
