@@ -1,4 +1,4 @@
-# `task export` fails on a slow link (open)
+# `task export` fails on a slow link
 
 **Found by** the client and gateway tester.
 
@@ -8,7 +8,7 @@ MB/s with one too.
 **Cause.** After 20 s the client starts a competing download although the first is progressing. A server closes a reply after 30 s, and each
 attempt starts at byte 0.
 
-**Fix.** Only of the second cause: an export is now [written in pages](../history-memory.md) of about 1 MiB, and the 30 s apply to each page. The client's
-competing download remains.
+**Fix.** An export is now [written in pages](../history-memory.md) of about 1 MiB, and the 30 s apply to each page. A download that
+progresses defers the failover until the retry timeout.
 
-**Test.** `BatonClientTest.doesNotFailOverWhileAReplyBodyIsArrivingWithinTheRetryTimeout` is expected to fail. It shows the first cause.
+**Test.** `BatonClientTest.doesNotFailOverWhileAReplyBodyIsArrivingWithinTheRetryTimeout` failed before.

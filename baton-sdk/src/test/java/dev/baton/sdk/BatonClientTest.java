@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.ShardHint;
 import dev.baton.protocol.TaskHash;
 import dev.baton.sdk.failover.FailoverPolicy;
-import dev.baton.testsupport.ExpectedFailure;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -187,7 +186,6 @@ class BatonClientTest extends ServerFixture {
   }
 
   @Test
-  @ExpectedFailure("T-slow-export")
   void doesNotFailOverWhileAReplyBodyIsArrivingWithinTheRetryTimeout() throws Exception {
     String slowUrl = startSlowReplyServer(Duration.ofSeconds(45));
     String nextUrl = startRecordingServer(200, () -> "{}");

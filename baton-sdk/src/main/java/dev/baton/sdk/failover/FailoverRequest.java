@@ -182,12 +182,16 @@ public final class FailoverRequest<R> {
     retryAftersByServer.put(serverIndex, new RetryAfter(delayNanos, nowNanos));
   }
 
-  /** Defers the failover, since another transfer would compete with one that is progressing. */
+  /**
+   * Defers the failover, since another transfer would compete with one that is progressing. After
+   * the attempt's timeout that holds only for a download, and while the request may be retried.
+   */
   public void recordProgress(int serverIndex, long progressNanos) {
     OpenAttempt attempt = openAttemptsByServer.get(serverIndex);
     if (attempt != null
         && progressNanos - attempt.progressNanos > 0
-        && progressNanos - attempt.sentNanos < ATTEMPT_TIMEOUT.toNanos()) {
+        && (progressNanos - attempt.sentNanos < ATTEMPT_TIMEOUT.toNanos()
+            || (readinessCheckSender == null && retryRule.findBackoff(Duration.ZERO) != null))) {
       attempt.hasProgress = true;
       attempt.isChecked = false;
       attempt.progressNanos = progressNanos;
