@@ -2,11 +2,12 @@ package dev.baton.cli.harness;
 
 import com.google.common.io.MoreFiles;
 import dev.baton.harness.check.Times;
-import dev.baton.harness.distributed.Crash;
 import dev.baton.harness.distributed.Deployment;
 import dev.baton.harness.distributed.HostRunner;
 import dev.baton.harness.distributed.LoadRunner;
 import dev.baton.harness.distributed.RecordMerger;
+import dev.baton.harness.distributed.RegionFault;
+import dev.baton.harness.distributed.RegionFault.Kind;
 import dev.baton.harness.report.Report;
 import dev.baton.harness.scenario.RunOutcome;
 import dev.baton.harness.scenario.ScenarioLoader;
@@ -17,6 +18,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -80,6 +82,28 @@ public final class DistributedTestCommand {
     private Path path;
   }
 
+  /** The output of {@code init}. */
+  static final class CredentialsOption {
+    @Option(
+        names = "--credentials-dir",
+        paramLabel = "DIR",
+        description = "A copy of the directory that init wrote. A secure scenario requires it.")
+    private @Nullable Path path;
+  }
+
+  @Command(name = "init", description = "Writes the certificates and tokens of a secure scenario.")
+  void createCredentials(
+      @Mixin DeploymentOptions options,
+      @Option(
+              names = "--output-dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "A new or empty directory.")
+          Path outputDirectory)
+      throws IOException {
+    options.loadDeployment().createCredentials(outputDirectory);
+  }
+
   @Command(name = "host", description = "Runs a server and its workers until it is stopped.")
   void runHost(
       @Mixin DeploymentOptions options,
@@ -95,9 +119,10 @@ public final class DistributedTestCommand {
               paramLabel = "DIR",
               description = "Holds the server's data. It is kept for a restart.")
           Path dataDirectory,
+      @Mixin CredentialsOption credentials,
       @Mixin RequiredOutputDirectory outputDirectory)
       throws IOException, InterruptedException {
-    new HostRunner(options.loadDeployment(), hostName, outputDirectory.path)
+    new HostRunner(options.loadDeployment(), hostName, outputDirectory.path, credentials.path)
         .runProcesses(dataDirectory);
   }
 
@@ -117,9 +142,11 @@ public final class DistributedTestCommand {
               description =
                   "When the preload starts, such as 2027-01-08T12:00:00Z. All servers must be ready by then.")
           Instant startTime,
+      @Mixin CredentialsOption credentials,
       @Mixin RequiredOutputDirectory outputDirectory)
       throws IOException, InterruptedException {
-    new LoadRunner(options.loadDeployment(), loadNumber, outputDirectory.path).runLoad(startTime);
+    new LoadRunner(options.loadDeployment(), loadNumber, outputDirectory.path, credentials.path)
+        .runLoad(startTime);
   }
 
   @Command(
@@ -134,6 +161,12 @@ public final class DistributedTestCommand {
                   "A region that you failed between START and END, and started again at HEAL.")
           @Nullable List<String> crashes,
       @Option(
+              names = "--isolation",
+              paramLabel = "REGION,START,END[,HEAL]",
+              description =
+                  "A region that you cut off from the others, but not from the load generators.")
+          @Nullable List<String> isolations,
+      @Option(
               names = "--report",
               paramLabel = "FILE.json",
               description = "Writes the report as JSON.")
@@ -145,10 +178,12 @@ public final class DistributedTestCommand {
           List<Path> directories)
       throws IOException {
     var merger = new RecordMerger(options.loadDeployment(), directories);
+    List<RegionFault> faults =
+        Stream.concat(parseFaults(Kind.CRASH, crashes), parseFaults(Kind.ISOLATION, isolations))
+            .toList();
+    System.out.print(merger.formatTimeTable(faults));
     Report report =
-        merger.createReport(
-            MoreFiles.getNameWithoutExtension(options.scenarioFile),
-            crashes == null ? List.of() : crashes.stream().map(Crash::parseCrash).toList());
+        merger.createReport(MoreFiles.getNameWithoutExtension(options.scenarioFile), faults);
     if (reportFile != null) {
       report.writeJson(reportFile);
     }
@@ -156,5 +191,11 @@ public final class DistributedTestCommand {
         "The error of the load generators' clock offsets is at most %.1f ms.%n%n%s",
         (double) merger.getClockError().toNanos() / Times.MILLISECOND, report.formatText());
     return (report.passed() ? RunOutcome.PASSED : RunOutcome.FAILED).getExitCode();
+  }
+
+  private static Stream<RegionFault> parseFaults(Kind kind, @Nullable List<String> values) {
+    return values == null
+        ? Stream.empty()
+        : values.stream().map(value -> RegionFault.parseFault(kind, value));
   }
 }

@@ -93,9 +93,23 @@ public final class BatonSystem implements SystemUnderTest {
 
   @Override
   public TaskClient createClient() {
+    return createClient(layout.listHosts());
+  }
+
+  /** Creates a client that knows only the servers of {@code hosts}. */
+  public TaskClient createClient(List<HostId> hosts) {
+    List<List<URI>> serversByRegion =
+        Topology.REGIONS.stream()
+            .map(
+                region ->
+                    hosts.stream()
+                        .filter(host -> host.region().equals(region))
+                        .map(layout::getServerUrl)
+                        .toList())
+            .toList();
     String taskType = layout.spec().typedTasks() ? TripTask.TASK_TYPE : "plan";
     return new BatonHttpClient(
-        Topology.REGIONS.stream().map(layout::listServerUrls).toList(),
+        serversByRegion,
         endpoint,
         (taskIndex, plan, calls) ->
             layout.spec().derivedRequests()

@@ -45,7 +45,7 @@ public record ClusterLayout(
         network.getProviderAddress(providerIndex), Topology.FIRST_PROVIDER_PORT + providerIndex);
   }
 
-  Credentials getCredentials() {
+  public Credentials getCredentials() {
     return new Credentials(this);
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.baton.harness.network.HostId;
 import dev.baton.harness.system.Commands;
+import dev.baton.harness.system.Directories;
 import dev.baton.harness.system.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,8 +14,8 @@ import java.util.List;
 /**
  * The certificates and tokens of a secure test cluster, as {@code baton cluster init} writes them.
  */
-record Credentials(ClusterLayout layout) {
-  void createFiles() throws IOException {
+public record Credentials(ClusterLayout layout) {
+  public void createFiles() throws IOException {
     var initArguments =
         new ArrayList<>(List.of("cluster", "init", "--output-dir=" + resolvePath("")));
     for (HostId host : layout.listHosts()) {
@@ -23,13 +24,26 @@ record Credentials(ClusterLayout layout) {
               .formatted(host.getName(), host.region(), layout.getServerUrl(host).getAuthority()));
     }
     runBaton(initArguments);
+    List<String> providerHostOptions =
+        layout.providers().stream()
+            .map(provider -> "--host=" + layout.getProviderUrl(provider).getHost())
+            .distinct()
+            .toList();
     runBaton(
-        List.of(
-            "cluster",
-            "issue-certificate",
-            "--config=" + getConfigFile(),
-            "--node=" + getFirstHostName(),
-            "--host=" + layout.network().getProviderAddress()));
+        Commands.joinWords(
+            List.of(
+                "cluster",
+                "issue-certificate",
+                "--config=" + getConfigFile(),
+                "--node=" + getFirstHostName()),
+            providerHostOptions));
+  }
+
+  /** Copies the files that {@link #createFiles} wrote to {@code sourceDirectory}. */
+  public void copyFiles(Path sourceDirectory) throws IOException {
+    for (String name : List.of("cluster.yaml", "tls", "tokens")) {
+      Directories.copyDirectory(sourceDirectory.resolve(name), resolvePath(name));
+    }
   }
 
   /** Its paths are relative to the run directory. */
@@ -45,8 +59,8 @@ record Credentials(ClusterLayout layout) {
     return resolvePath("tokens/" + role + ".token");
   }
 
-  /** The providers present the first host's certificate, which also names their address. */
-  Path getProviderCertificateDirectory() {
+  /** The providers present the first host's certificate, which also names their addresses. */
+  public Path getProviderCertificateDirectory() {
     return resolvePath("tls/" + getFirstHostName());
   }
 

@@ -11,8 +11,11 @@ import dev.baton.harness.network.Topology;
 import dev.baton.harness.provider.ProviderControl;
 import dev.baton.harness.scenario.Scenario;
 import dev.baton.harness.workload.ProviderSettings;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scenario and the addresses of its machines. Each load generator runs its own copy of the
@@ -39,9 +42,32 @@ public record Deployment(
     checkArgument(
         scenario.faults().isEmpty() && scenario.randomFaults() == null,
         "The scenario has faults, which only fault-test injects. Remove them with --set faults=[]");
+  }
+
+  /** Writes the certificates and tokens that all machines of a secure run need. */
+  public void createCredentials(Path outputDirectory) throws IOException {
+    checkArgument(scenario.cluster().secure(), "The scenario does not have cluster.secure: true");
+    createLayout(RunDirectory.createDirectory(outputDirectory)).getCredentials().createFiles();
+  }
+
+  /** Creates a part's output directory, with a copy of the credentials if the run is secure. */
+  ClusterLayout prepareLayout(Path outputDirectory, @Nullable Path credentialsDirectory)
+      throws IOException {
     checkArgument(
-        spec.spareHosts().isEmpty() && !spec.secure(),
-        "cluster.spare_hosts and cluster.secure are supported only by fault-test");
+        scenario.cluster().secure() == (credentialsDirectory != null),
+        "--credentials-dir is required with cluster.secure: true, and not permitted without it");
+    ClusterLayout layout = createLayout(RunDirectory.createDirectory(outputDirectory));
+    if (credentialsDirectory != null) {
+      layout.getCredentials().copyFiles(credentialsDirectory);
+    }
+    return layout;
+  }
+
+  /** Lists the hosts that are members from the start. A spare host need not run. */
+  List<HostId> listInitialHosts() {
+    return listHosts().stream()
+        .filter(host -> !scenario.cluster().spareHosts().containsKey(host.getName()))
+        .toList();
   }
 
   List<HostId> listHosts() {
@@ -69,7 +95,7 @@ public record Deployment(
     return new ProviderControl(loadAddresses.get(loadIndex), getControlPort(loadIndex));
   }
 
-  ClusterLayout createLayout(RunDirectory directory) {
+  private ClusterLayout createLayout(RunDirectory directory) {
     List<ProviderSettings> providers = new ArrayList<>();
     List<String> providerAddresses = new ArrayList<>();
     for (int loadIndex = 0; loadIndex < loadAddresses.size(); loadIndex++) {

@@ -3,6 +3,7 @@ package dev.baton.harness.distributed;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.baton.harness.cluster.BatonSystem;
+import dev.baton.harness.cluster.ClusterLayout;
 import dev.baton.harness.cluster.ClusterSpec;
 import dev.baton.harness.cluster.LauncherOptions;
 import dev.baton.harness.cluster.ResourceSampler;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one host's server and workers on this machine, and records their resource use. */
 public final class HostRunner {
@@ -31,16 +33,21 @@ public final class HostRunner {
   private final RunDirectory directory;
   private final BatonSystem system;
 
-  public HostRunner(Deployment deployment, String hostName, Path outputDirectory)
+  public HostRunner(
+      Deployment deployment,
+      String hostName,
+      Path outputDirectory,
+      @Nullable Path credentialsDirectory)
       throws IOException {
     this.deployment = deployment;
     List<String> hostNames = deployment.listHosts().stream().map(HostId::getName).toList();
     checkArgument(
         hostNames.contains(hostName), "--name=%s, expected one of %s", hostName, hostNames);
     host = deployment.listHosts().get(hostNames.indexOf(hostName));
-    directory = RunDirectory.createDirectory(outputDirectory);
+    ClusterLayout layout = deployment.prepareLayout(outputDirectory, credentialsDirectory);
+    directory = layout.directory();
     Files.createDirectory(directory.getLogDirectory());
-    system = new BatonSystem(deployment.createLayout(directory));
+    system = new BatonSystem(layout);
   }
 
   /**
@@ -56,15 +63,17 @@ public final class HostRunner {
       List<ManagedProcess> workers = createWorkers();
       List<ManagedProcess> processes = Stream.concat(Stream.of(server), workers.stream()).toList();
       scope.register(() -> ManagedProcess.killAll(processes));
+      var hostSampler = new HostSampler(host.getName(), server, processes);
       for (ManagedProcess process : processes) {
         process.start();
       }
-      var sampler =
-          new ResourceSampler(new SampleFile(directory, ClockOffset.measureOffset(deployment)));
+      var sampleFile = new SampleFile(directory, ClockOffset.measureOffset(deployment));
+      var sampler = new ResourceSampler(sampleFile);
       while (true) {
         processes.forEach(ManagedProcess::checkNoUnexpectedExit);
         sampler.sampleServer(server, disk);
         workers.forEach(sampler::sampleWorker);
+        sampleFile.appendHostSample(hostSampler.takeSample(system.fetchMetrics(host)));
         Thread.sleep(SAMPLE_INTERVAL);
       }
     }

@@ -27,6 +27,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one load generator and its providers on this machine, on a schedule that all of them share.
@@ -41,7 +42,11 @@ public final class LoadRunner {
   private final ClusterLayout layout;
 
   /** {@code loadNumber} counts from 1. */
-  public LoadRunner(Deployment deployment, int loadNumber, Path outputDirectory)
+  public LoadRunner(
+      Deployment deployment,
+      int loadNumber,
+      Path outputDirectory,
+      @Nullable Path credentialsDirectory)
       throws IOException {
     int loadCount = deployment.loadAddresses().size();
     checkArgument(
@@ -52,8 +57,8 @@ public final class LoadRunner {
     this.deployment = deployment;
     scenario = deployment.scenario();
     share = new LoadShare(loadNumber - 1, loadCount);
-    directory = RunDirectory.createDirectory(outputDirectory);
-    layout = deployment.createLayout(directory);
+    layout = deployment.prepareLayout(outputDirectory, credentialsDirectory);
+    directory = layout.directory();
   }
 
   /** Starts the preload at {@code startTime}, and returns when the records are complete. */
@@ -65,8 +70,9 @@ public final class LoadRunner {
       long startNanos = Times.toEpochNanos(startTime) - clock.offsetNanos();
       checkArgument(System.nanoTime() < startNanos, "--start-time=%s has passed", startTime);
       var system = new BatonSystem(layout);
-      LoadGenerator load = createGenerator(scope.register(system.createClient()), scope);
-      for (HostId host : layout.listHosts()) {
+      List<HostId> hosts = deployment.listInitialHosts();
+      LoadGenerator load = createGenerator(scope.register(system.createClient(hosts)), scope);
+      for (HostId host : hosts) {
         checkArgument(
             Polling.waitUntil(POLL_INTERVAL, startNanos, () -> system.isServerReady(host)),
             "The server at %s was not ready by --start-time=%s",
@@ -130,7 +136,9 @@ public final class LoadRunner {
             providers.stream().map(provider -> layout.getProviderUrl(provider).getPort()).toList(),
             getSeed(),
             directory.getRecordDirectory(),
-            /* certificateDirectory= */ null));
+            scenario.cluster().secure()
+                ? layout.getCredentials().getProviderCertificateDirectory()
+                : null));
   }
 
   private LoadGenerator createGenerator(TaskClient client, ResourceScope scope) {

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 public final class RecordMerger {
   private final Scenario scenario;
   private final List<ResourceSample> samples = new ArrayList<>();
+  private final List<HostSample> hostSamples = new ArrayList<>();
   private final List<LoadSummary> summaries = new ArrayList<>();
   private final List<Recording> recordings = new ArrayList<>();
 
@@ -47,7 +48,7 @@ public final class RecordMerger {
     checkArgument(
         summaries.stream().map(LoadSummary::measurementStartNanos).distinct().count() == 1,
         "The load generators had different start times or scenarios");
-    for (HostId host : deployment.listHosts()) {
+    for (HostId host : deployment.listInitialHosts()) {
       checkArgument(
           samples.stream()
               .anyMatch(
@@ -65,12 +66,17 @@ public final class RecordMerger {
         summaries.stream().mapToLong(summary -> summary.clock().errorNanos()).max().orElseThrow());
   }
 
-  public Report createReport(String name, List<Crash> crashes) throws IOException {
+  /** Returns the table of where the time goes. */
+  public String formatTimeTable(List<RegionFault> regionFaults) {
+    return TimeTable.formatTable(hostSamples, getMeasuredPeriod(), listFaultEvents(regionFaults));
+  }
+
+  private List<FaultEvent> listFaultEvents(List<RegionFault> regionFaults) {
     Range<Long> period = getMeasuredPeriod();
     List<FaultEvent> faults =
-        crashes.stream()
-            .sorted(Comparator.comparing(Crash::startTime))
-            .map(Crash::toFaultEvent)
+        regionFaults.stream()
+            .sorted(Comparator.comparing(RegionFault::startTime))
+            .map(RegionFault::toFaultEvent)
             .toList();
     for (FaultEvent fault : faults) {
       checkArgument(
@@ -79,6 +85,11 @@ public final class RecordMerger {
           fault.description(),
           Instant.EPOCH.plusNanos(period.lowerEndpoint()));
     }
+    return faults;
+  }
+
+  public Report createReport(String name, List<RegionFault> regionFaults) throws IOException {
+    Range<Long> period = getMeasuredPeriod();
     return Report.create(
         new RunDescription(
             name,
@@ -87,7 +98,7 @@ public final class RecordMerger {
             scenario.cluster().retention(),
             period.lowerEndpoint(),
             period.upperEndpoint(),
-            faults,
+            listFaultEvents(regionFaults),
             samples,
             /* staleRefusalCount= */ 0,
             scenario.expect()),
@@ -100,7 +111,12 @@ public final class RecordMerger {
   }
 
   private void readDirectory(Path directory) throws IOException {
-    samples.addAll(SampleFile.readSamples(directory.resolve(SampleFile.FILE_NAME)));
+    samples.addAll(
+        SampleFile.readSamples(directory.resolve(SampleFile.FILE_NAME), ResourceSample.class));
+    Path hostFile = directory.resolve(HostSample.FILE_NAME);
+    if (Files.exists(hostFile)) {
+      hostSamples.addAll(SampleFile.readSamples(hostFile, HostSample.class));
+    }
     Path summaryFile = directory.resolve(LoadSummary.FILE_NAME);
     if (Files.exists(summaryFile)) {
       LoadSummary summary = new ObjectMapper().readValue(summaryFile.toFile(), LoadSummary.class);

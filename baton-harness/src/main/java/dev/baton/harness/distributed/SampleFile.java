@@ -12,21 +12,26 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Consumer;
 
-/**
- * Appends resource samples as JSON lines, in the run's clock, so that a crash loses only the last
- * ones.
- */
+/** Appends samples as JSON lines, in the run's clock, so that a crash loses only the last ones. */
 record SampleFile(RunDirectory directory, ClockOffset clock) implements Consumer<ResourceSample> {
   static final String FILE_NAME = "resources.jsonl";
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   @Override
   public void accept(ResourceSample sample) {
+    appendLine(FILE_NAME, sample, sample.timeNanos());
+  }
+
+  void appendHostSample(HostSample sample) {
+    appendLine(HostSample.FILE_NAME, sample, sample.timeNanos());
+  }
+
+  private void appendLine(String fileName, Object sample, long timeNanos) {
     ObjectNode line = MAPPER.valueToTree(sample);
-    line.put("timeNanos", sample.timeNanos() + clock.offsetNanos());
+    line.put("timeNanos", timeNanos + clock.offsetNanos());
     try {
       Files.writeString(
-          directory.root().resolve(FILE_NAME),
+          directory.root().resolve(fileName),
           line + "\n",
           StandardOpenOption.CREATE,
           StandardOpenOption.APPEND);
@@ -35,9 +40,8 @@ record SampleFile(RunDirectory directory, ClockOffset clock) implements Consumer
     }
   }
 
-  static List<ResourceSample> readSamples(Path file) throws IOException {
-    try (var samples =
-        MAPPER.readerFor(ResourceSample.class).<ResourceSample>readValues(file.toFile())) {
+  static <T> List<T> readSamples(Path file, Class<T> type) throws IOException {
+    try (var samples = MAPPER.readerFor(type).<T>readValues(file.toFile())) {
       return samples.readAll();
     }
   }

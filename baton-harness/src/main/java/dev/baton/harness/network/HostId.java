@@ -14,8 +14,11 @@ public record HostId(String region, int number) {
     return "worker-%s-%d".formatted(getName(), workerNumber);
   }
 
-  /** Returns the first of ten ports that no other host uses: 7100 for a1, 7210 for b2. */
+  /**
+   * Returns the first of ten ports that no other host uses: 7100 for a1, 7210 for b2, 8100 for a11.
+   */
   public int getFirstPort() {
-    return 7100 + 100 * Topology.REGIONS.indexOf(region) + 10 * (number - 1);
+    int index = number - 1;
+    return 7100 + 1000 * (index / 10) + 100 * Topology.REGIONS.indexOf(region) + 10 * (index % 10);
   }
 }

@@ -6,9 +6,9 @@ import java.util.List;
 /** The fixed names and ports of the test cluster. */
 public final class Topology {
   public static final ImmutableList<String> REGIONS = ImmutableList.of("a", "b", "c");
-  public static final int MAX_HOSTS_PER_REGION = 10;
+  public static final int MAX_HOSTS_PER_REGION = 20;
   public static final int FIRST_PROVIDER_PORT = 7400;
-  public static final int MAX_PROVIDER_COUNT = 100;
+  public static final int MAX_PROVIDER_COUNT = 200;
   public static final int PROVIDER_CONTROL_PORT = FIRST_PROVIDER_PORT + MAX_PROVIDER_COUNT;
 
   private Topology() {}

@@ -6,16 +6,16 @@ import java.util.List;
 import java.util.Locale;
 
 /** A table whose first column is aligned left and whose other columns are aligned right. */
-final class TextTable {
+public final class TextTable {
   private final List<List<String>> rows = new ArrayList<>();
   private final int[] columnWidths;
 
-  TextTable(String... headings) {
+  public TextTable(String... headings) {
     columnWidths = new int[headings.length];
     addRow(headings);
   }
 
-  static String formatNumber(double value, int decimalCount) {
+  public static String formatNumber(double value, int decimalCount) {
     if (Double.isNaN(value)) {
       return "n/a";
     }
@@ -28,7 +28,7 @@ final class TextTable {
     return String.format(Locale.ROOT, "%,d", count);
   }
 
-  void addRow(String... cells) {
+  public void addRow(String... cells) {
     rows.add(List.of(cells));
     for (int column = 0; column < cells.length; column++) {
       columnWidths[column] = Math.max(columnWidths[column], cells[column].length());
@@ -36,7 +36,7 @@ final class TextTable {
   }
 
   /** Appends the table and an empty line, unless it has only headings. */
-  void appendTo(StringBuilder text) {
+  public void appendTo(StringBuilder text) {
     if (rows.size() == 1) {
       return;
     }

@@ -12,6 +12,7 @@ import dev.baton.harness.check.ResourceSample;
 import dev.baton.harness.check.ResourceSample.Role;
 import dev.baton.harness.check.Times;
 import dev.baton.harness.cluster.RunDirectory;
+import dev.baton.harness.distributed.RegionFault.Kind;
 import dev.baton.harness.network.HostId;
 import dev.baton.harness.report.Figures;
 import dev.baton.harness.scenario.ScenarioLoader;
@@ -32,7 +33,7 @@ class RecordMergerTest {
   private static final Deployment DEPLOYMENT =
       new Deployment(
           ScenarioLoader.loadScenario(
-              Path.of("..", "scenarios", "scale-machines-1x.yaml").toUri(), ScenarioOverrides.NONE),
+              Path.of("..", "scenarios", "machines", "30k.yaml").toUri(), ScenarioOverrides.NONE),
           nCopies(3, "127.0.0.1"),
           nCopies(2, "127.0.0.1"));
 
@@ -56,7 +57,8 @@ class RecordMergerTest {
 
   @Test
   void convertsEventsAndSamplesToOneClock() throws IOException {
-    Crash crash = Crash.parseCrash("a,2027-01-08T12:00:10Z,2027-01-08T12:00:10.1Z");
+    RegionFault crash =
+        RegionFault.parseFault(Kind.CRASH, "a,2027-01-08T12:00:10Z,2027-01-08T12:00:10.1Z");
 
     Figures figures =
         new RecordMerger(DEPLOYMENT, directories).createReport("test", List.of(crash)).figures();
@@ -84,7 +86,7 @@ class RecordMergerTest {
   @Test
   void refusesCrashOutsideMeasuredPeriod() throws IOException {
     var merger = new RecordMerger(DEPLOYMENT, directories);
-    var crash = new Crash("a", START_TIME.minusSeconds(1), START_TIME, null);
+    var crash = new RegionFault(Kind.CRASH, "a", START_TIME.minusSeconds(1), START_TIME, null);
 
     assertThatThrownBy(() -> merger.createReport("test", List.of(crash)))
         .hasMessageContaining("outside the measured period");
