@@ -19,6 +19,7 @@ import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
 import dev.baton.core.port.StateStore;
+import dev.baton.core.port.WorkerLocality;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.PreparedQuery;
 import dev.baton.core.query.QueryPlanner;
@@ -69,7 +70,7 @@ public final class Shard {
             new SuspectTasks());
     historyLoader = new HistoryLoader(environment);
     samples = new SampleSender(settings, historyLoader, environment.monotonicClock().getNanos());
-    workers = new WorkerDirectory(settings.region(), List.of());
+    workers = new WorkerDirectory(settings.region(), List.of(), WorkerLocality.UNKNOWN);
   }
 
   /** Loads the live tasks of {@code store}, at the start and after each installed snapshot. */
@@ -272,7 +273,12 @@ public final class Shard {
 
   /** Sets the sessions that may own groups: those with a valid lease that are not draining. */
   public void setWorkers(List<? extends WorkerSession> sessions) {
-    workers = new WorkerDirectory(replica.settings().region(), List.copyOf(sessions));
+    setWorkers(sessions, WorkerLocality.UNKNOWN);
+  }
+
+  /** As {@link #setWorkers(List)}, with a preference for the workers on this machine. */
+  public void setWorkers(List<? extends WorkerSession> sessions, WorkerLocality locality) {
+    workers = new WorkerDirectory(replica.settings().region(), List.copyOf(sessions), locality);
     samples.setWorkers(sessions);
     sessions.stream()
         .flatMap(session -> session.getHello().getTaskTypesList().stream())

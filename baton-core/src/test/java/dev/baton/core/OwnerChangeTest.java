@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.admission.Allowance;
 import dev.baton.core.admission.Resource;
+import dev.baton.core.port.WorkerLocality;
 import dev.baton.protocol.Checkpoint;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Messages;
 import dev.baton.protocol.TaskNotification;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -101,6 +103,32 @@ class OwnerChangeTest extends ShardFixture {
 
     runFor(Duration.ofSeconds(1));
     assertThat(shard.isOwner(secondWorker)).isTrue();
+  }
+
+  @Test
+  void movesGroupsToColocatedWorkerAndBackWhenItLeaves() {
+    startTasks(50);
+    var locality = new WorkerLocality(Set.of(secondWorker), /* regionServerCount= */ 2);
+    shard.setWorkers(List.of(worker, secondWorker), locality);
+    runFor(Duration.ofSeconds(5));
+    assertThat(shard.isOwner(worker)).isFalse();
+
+    shard.setWorkers(List.of(worker), locality);
+    settle();
+    assertThat(shard.isOwner(worker)).isTrue();
+    assertThat(shard.isOwner(secondWorker)).isFalse();
+  }
+
+  @Test
+  void usesAllWorkersOfRegionIfColocatedOnesAreUnderServersShare() {
+    startTasks(50);
+    var thirdWorker = new RecordingWorker("third", "a", 1);
+    List<RecordingWorker> workers = List.of(worker, secondWorker, thirdWorker);
+    shard.setWorkers(workers, new WorkerLocality(Set.of(worker), /* regionServerCount= */ 2));
+
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(workers).allMatch(shard::isOwner);
   }
 
   @Test

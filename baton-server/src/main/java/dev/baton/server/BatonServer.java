@@ -365,7 +365,7 @@ public final class BatonServer implements Closeable {
           monitor.tick();
         });
     controlTasks.scheduleTask(PeerSampleExchange.TICK_INTERVAL, samples::tick);
-    controlTasks.scheduleTask(MEMBERSHIP_INTERVAL, this::updateServerUrls);
+    controlTasks.scheduleTask(MEMBERSHIP_INTERVAL, this::updateWorkerEndpoint);
     controlTasks.scheduleTask(
         PROBE_INTERVAL, () -> gateway.probeProviders(directory.listSuspectedProviders()));
     var storage = new StorageMonitor();
@@ -460,8 +460,9 @@ public final class BatonServer implements Closeable {
     transport.setPeers(addresses.listPeerAddresses());
   }
 
-  private void updateServerUrls() {
+  private void updateWorkerEndpoint() {
     var addresses = new NodeAddresses(config, membership.getMembership());
     workers.setServerUrls(addresses.listServerUrls(exchange::findReportedAddress));
+    workers.setRegionServerCount(membership.getPlacement().countActiveServers(node.region()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.baton.core.leader;
 
+import dev.baton.core.port.WorkerLocality;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.TaskType;
 import java.util.HashMap;
@@ -10,11 +11,14 @@ import java.util.Map;
 public final class WorkerDirectory {
   private final String localRegion;
   private final List<WorkerSession> sessions;
+  private final WorkerLocality locality;
 
   /** Every start needs its type's candidates. Only offered types are cached, which bounds it. */
   private final Map<TaskType, List<WorkerSession>> candidatesByType = new HashMap<>();
 
-  public WorkerDirectory(String localRegion, List<WorkerSession> sessions) {
+  public WorkerDirectory(
+      String localRegion, List<WorkerSession> sessions, WorkerLocality locality) {
+    this.locality = locality;
     this.localRegion = localRegion;
     this.sessions = sessions;
   }
@@ -23,7 +27,9 @@ public final class WorkerDirectory {
     return sessions;
   }
 
-  /** Returns the sessions that offer {@code type} in the local region, or else in any region. */
+  /**
+   * Returns the sessions that offer {@code type} on this machine, in this region, or else anywhere.
+   */
   List<WorkerSession> findCandidates(TaskType type) {
     List<WorkerSession> candidates = candidatesByType.computeIfAbsent(type, this::selectCandidates);
     if (candidates.isEmpty()) {
@@ -41,7 +47,7 @@ public final class WorkerDirectory {
         offering.stream()
             .filter(session -> session.getHello().getRegion().equals(localRegion))
             .toList();
-    return local.isEmpty() ? offering : local;
+    return local.isEmpty() ? offering : locality.selectPreferred(local);
   }
 
   /** Returns the least queueing delay of the type's candidates, or 0 if it has none. */

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +66,27 @@ class RecordMergerTest {
 
     assertThat(figures.takeoverSeconds()).isCloseTo(3, within(0.011));
     assertThat(figures.total().cpuMicrosPerCall()).isEqualTo(3 * 1000 / 2.0);
+  }
+
+  @Test
+  void showsTimeOfEachPhaseWithoutFailedRegion() throws IOException {
+    for (HostId host : DEPLOYMENT.listHosts()) {
+      writeHostSamples(host.getName(), /* idleCoreCount= */ host.region().equals("a") ? 0 : 3);
+    }
+    RegionFault crash =
+        RegionFault.parseFault(
+            Kind.CRASH, "a,2027-01-08T12:00:10Z,2027-01-08T12:00:11Z,2027-01-08T12:00:20Z");
+
+    String table = new RecordMerger(DEPLOYMENT, directories).formatTimeTable(List.of(crash));
+
+    assertThat(table.lines().map(line -> line.replaceAll(" {2,}", "|")))
+        .contains(
+            "Half / 90% / last server|Steady|crash of region a|return",
+            "Ready after, s|4/4/4 a1",
+            "Cores not idle, %|25/100/100 a1|25/25/25 c1|25/100/100 a1",
+            "% of cores: sending|25|25|25",
+            "% of cores: waiting, idle|50|75|50",
+            "CPU µs a call: all|100|100|100");
   }
 
   @Test
@@ -111,6 +133,28 @@ class RecordMergerTest {
         .writeValue(
             samples.directory().root().resolve(LoadSummary.FILE_NAME).toFile(),
             new LoadSummary(loadNumber, Times.toEpochNanos(START_TIME), samples.clock()));
+  }
+
+  /** The host has 4 cores, sends 10,000 calls/s with one, and is ready from 25 s on. */
+  private void writeHostSamples(String hostName, int idleCoreCount) {
+    var file =
+        new SampleFile(
+            new RunDirectory(root.resolve("server-" + hostName), false),
+            new ClockOffset(Times.toEpochNanos(START_TIME), 0));
+    var machine =
+        new MachineCounters(
+            (4 - idleCoreCount) * Times.SECOND, idleCoreCount * Times.SECOND, 0, 0, 0);
+    for (int second = 1; second <= 30; second++) {
+      file.appendHostSample(
+          new HostSample(
+              second * Times.SECOND,
+              Times.SECOND,
+              hostName,
+              machine,
+              Map.of(ThreadGroup.GATEWAY, Times.SECOND),
+              0,
+              Map.of("baton_calls_total", 10_000.0, "baton_ready", second < 25 ? 0.0 : 1.0)));
+    }
   }
 
   /** The process uses 1 ms of CPU time in the first second of the run. */

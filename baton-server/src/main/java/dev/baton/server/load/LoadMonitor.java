@@ -123,14 +123,18 @@ public final class LoadMonitor {
   /** Tasks run in the leader's region if it has a worker. */
   private long measureWorkerDelayMillis() {
     List<? extends WorkerSession> sessions = shards.listWorkers();
-    boolean hasLocalWorker = sessions.stream().anyMatch(this::isLocalWorker);
+    List<? extends WorkerSession> localSessions =
+        shards
+            .getWorkerLocality()
+            .selectPreferred(sessions.stream().filter(this::isLocalWorker).toList());
+    boolean hasLocalWorker = !localSessions.isEmpty();
     return computeMedian(
-        sessions.stream()
-            .filter(session -> !hasLocalWorker || isLocalWorker(session))
-            .mapToLong(
-                session ->
-                    session.getQueueingDelayMillis()
-                        + (hasLocalWorker ? session.getPingDelayMillis() : 0)));
+        (hasLocalWorker ? localSessions : sessions)
+            .stream()
+                .mapToLong(
+                    session ->
+                        session.getQueueingDelayMillis()
+                            + (hasLocalWorker ? session.getPingDelayMillis() : 0)));
   }
 
   private boolean isLocalWorker(WorkerSession session) {

@@ -68,6 +68,11 @@ public record Placement(Membership membership) {
     return listMembers().stream().map(Member::getName).filter(this::isActive).toList();
   }
 
+  /** Counts the active servers of {@code region}. */
+  public int countActiveServers(String region) {
+    return (int) listActiveNames().stream().map(this::getRegion).filter(region::equals).count();
+  }
+
   List<String> listActiveRegions() {
     return listActiveNames().stream().map(this::getRegion).distinct().toList();
   }

@@ -5,6 +5,7 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import com.google.common.collect.Lists;
 import dev.baton.core.Shard;
 import dev.baton.core.leader.ShardLeader;
+import dev.baton.core.port.WorkerLocality;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
 import dev.baton.protocol.Command;
@@ -55,6 +56,7 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   private final ThreadAssigner threadAssigner;
   private final ReadExecutor readExecutor;
   private volatile List<? extends WorkerSession> workerSessions = List.of();
+  private volatile WorkerLocality workerLocality = WorkerLocality.UNKNOWN;
 
   public LocalShards() {
     int threadCount =
@@ -83,7 +85,7 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
             dependencies.nodeName(),
             dependencies.leadershipListener(),
             listener -> dependencies.journal().startReplica(index, assignment, thread, listener));
-    host.setWorkers(workerSessions);
+    host.setWorkers(workerSessions, workerLocality);
     hosts.put(index, host);
   }
 
@@ -112,6 +114,10 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
     return workerSessions;
   }
 
+  public WorkerLocality getWorkerLocality() {
+    return workerLocality;
+  }
+
   public Duration getMaxThreadLag() {
     return Collections.max(Lists.transform(threads, ShardThread::getLag));
   }
@@ -124,9 +130,11 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
     return hosts.values().stream().anyMatch(ShardHost::isWarmingUpWorkers);
   }
 
-  public synchronized void setWorkers(List<? extends WorkerSession> sessions) {
+  public synchronized void setWorkers(
+      List<? extends WorkerSession> sessions, WorkerLocality locality) {
     workerSessions = sessions;
-    hosts.values().forEach(host -> host.setWorkers(sessions));
+    workerLocality = locality;
+    hosts.values().forEach(host -> host.setWorkers(sessions, locality));
   }
 
   /** Applies {@code reader} to each shard on its thread, after the work that is already queued. */

@@ -10,6 +10,7 @@ import dev.baton.core.port.DelayMeter;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.StateStore;
+import dev.baton.core.port.WorkerLocality;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
 import dev.baton.protocol.Command;
@@ -184,8 +185,8 @@ public final class ShardHost {
     execute(() -> shard.handleWorkerMessage(session, message));
   }
 
-  void setWorkers(List<? extends WorkerSession> sessions) {
-    execute(() -> shard.setWorkers(sessions));
+  void setWorkers(List<? extends WorkerSession> sessions, WorkerLocality locality) {
+    execute(() -> shard.setWorkers(sessions, locality));
   }
 
   void submitCommand(Command command, Consumer<CommandResult> callback) {

@@ -1,5 +1,6 @@
 package dev.baton.server.worker;
 
+import dev.baton.core.port.WorkerLocality;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerMessage;
@@ -11,10 +12,12 @@ import io.vertx.core.Handler;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
+import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Accepts workers' WebSockets, and passes the sessions that may own groups to the shards. */
 public final class WorkerEndpoint implements Handler<RoutingContext>, AutoCloseable {
@@ -28,6 +31,8 @@ public final class WorkerEndpoint implements Handler<RoutingContext>, AutoClosea
 
   private final WorkerEventLoops eventLoops = new WorkerEventLoops();
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
+  private final Set<WorkerSession> colocatedSessions = ConcurrentHashMap.newKeySet();
+  private int regionServerCount = 1;
 
   public WorkerEndpoint(String nodeName, LocalShards shards) {
     this.shards = shards;
@@ -40,6 +45,14 @@ public final class WorkerEndpoint implements Handler<RoutingContext>, AutoClosea
     if (!serverUrls.equals(welcome.getServerUrlsMap())) {
       welcome.clearServerUrls().putAllServerUrls(serverUrls);
       sessions.forEach(this::sendWelcome);
+    }
+  }
+
+  /** Sets the number of active servers in this server's region, which share its workers. */
+  public synchronized void setRegionServerCount(int count) {
+    if (count != regionServerCount) {
+      regionServerCount = count;
+      publishSessions();
     }
   }
 
@@ -57,7 +70,19 @@ public final class WorkerEndpoint implements Handler<RoutingContext>, AutoClosea
   }
 
   private void startConnection(Channel channel) {
-    new WorkerConnection(channel, this, shards, historyBudget).start();
+    var connection = new WorkerConnection(channel, this, shards, historyBudget);
+    if (isColocated(channel)) {
+      colocatedSessions.add(connection);
+      var _ = channel.closeFuture().addListener(_ -> colocatedSessions.remove(connection));
+    }
+    connection.start();
+  }
+
+  private static boolean isColocated(Channel channel) {
+    return channel.localAddress() instanceof InetSocketAddress local
+        && channel.remoteAddress() instanceof InetSocketAddress remote
+        && (remote.getAddress().isLoopbackAddress()
+            || remote.getAddress().equals(local.getAddress()));
   }
 
   @Override
@@ -73,12 +98,18 @@ public final class WorkerEndpoint implements Handler<RoutingContext>, AutoClosea
   synchronized void addSession(WorkerSession session) {
     sendWelcome(session);
     sessions.add(session);
-    shards.setWorkers(List.copyOf(sessions));
+    publishSessions();
   }
 
   /** Called when a session starts to drain and when it ends, for both of which groups must move. */
   synchronized void removeSession(WorkerSession session) {
     sessions.remove(session);
-    shards.setWorkers(List.copyOf(sessions));
+    publishSessions();
+  }
+
+  private void publishSessions() {
+    shards.setWorkers(
+        List.copyOf(sessions),
+        new WorkerLocality(Set.copyOf(colocatedSessions), regionServerCount));
   }
 }
