@@ -14,7 +14,7 @@ record HostSample(
     long intervalNanos,
     String hostName,
     MachineCounters machine,
-    Map<ThreadGroup, Long> runningNanos,
+    Map<ThreadKind, Long> runningNanos,
     long queuedNanos,
     Map<String, Double> metrics) {
   static final String FILE_NAME = "host.jsonl";

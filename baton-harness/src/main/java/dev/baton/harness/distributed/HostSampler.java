@@ -47,7 +47,7 @@ final class HostSampler {
     sampleNanos = System.nanoTime();
     machine = MachineCounters.readCounters();
     timesByThread = new HashMap<>();
-    var runningNanos = new EnumMap<ThreadGroup, Long>(ThreadGroup.class);
+    var runningNanos = new EnumMap<ThreadKind, Long>(ThreadKind.class);
     long queuedNanos = 0;
     for (ManagedProcess process : processes) {
       Role role = process.equals(server) ? Role.SERVER : Role.WORKER;
@@ -59,7 +59,7 @@ final class HostSampler {
           timesByThread.put(thread, times);
           if (times.runningNanos() > previous.runningNanos()) {
             runningNanos.merge(
-                ThreadGroup.findGroup(role, Files.readString(thread.resolve("comm"))),
+                ThreadKind.findKind(role, Files.readString(thread.resolve("comm"))),
                 times.runningNanos() - previous.runningNanos(),
                 Long::sum);
             queuedNanos += times.queuedNanos() - previous.queuedNanos();

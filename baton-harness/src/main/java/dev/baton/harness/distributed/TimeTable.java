@@ -9,7 +9,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Range;
 import dev.baton.harness.check.FaultEvent;
 import dev.baton.harness.check.Times;
-import dev.baton.harness.distributed.ThreadGroup.Activity;
+import dev.baton.harness.distributed.ThreadKind.Activity;
 import dev.baton.harness.report.TextTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,8 +120,8 @@ final class TimeTable {
   }
 
   private void addCostRows() {
-    for (ThreadGroup group : ThreadGroup.values()) {
-      addCostRow(formatName(group), sample -> sample.runningNanos().getOrDefault(group, 0L));
+    for (ThreadKind kind : ThreadKind.values()) {
+      addCostRow(formatName(kind), sample -> sample.runningNanos().getOrDefault(kind, 0L));
     }
     addCostRow("all", TimeTable::sumRunningNanos);
   }

@@ -151,7 +151,7 @@ class RecordMergerTest {
               Times.SECOND,
               hostName,
               machine,
-              Map.of(ThreadGroup.GATEWAY, Times.SECOND),
+              Map.of(ThreadKind.GATEWAY, Times.SECOND),
               0,
               Map.of("baton_calls_total", 10_000.0, "baton_ready", second < 25 ? 0.0 : 1.0)));
     }

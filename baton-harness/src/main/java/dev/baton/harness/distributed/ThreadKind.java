@@ -4,8 +4,8 @@ import dev.baton.harness.check.ResourceSample.Role;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 
-/** The threads of servers and workers by their job. The first group that matches a name applies. */
-enum ThreadGroup {
+/** The threads of servers and workers by their job. The first kind that matches a name applies. */
+enum ThreadKind {
   STORE(Role.SERVER, "rocksdb|shard-read|store-|journal-io|history|log-", Activity.DISK),
   SHARD(Role.SERVER, "shard", Activity.COMPUTING),
   HTTP(Role.SERVER, "vert\\.x|http", Activity.SENDING),
@@ -13,9 +13,9 @@ enum ThreadGroup {
   PEERS(Role.SERVER, "peer", Activity.SENDING),
   RAFT(Role.SERVER, "raft|replica", Activity.COMPUTING),
   GATEWAY(Role.SERVER, "baton-gateway", Activity.SENDING),
-  SERVER_JVM(Role.SERVER, ThreadGroup.JVM_THREAD_PATTERN, Activity.COMPUTING),
+  SERVER_JVM(Role.SERVER, ThreadKind.JVM_THREAD_PATTERN, Activity.COMPUTING),
   SERVER_OTHER(Role.SERVER, "", Activity.COMPUTING),
-  WORKER_JVM(Role.WORKER, ThreadGroup.JVM_THREAD_PATTERN, Activity.COMPUTING),
+  WORKER_JVM(Role.WORKER, ThreadKind.JVM_THREAD_PATTERN, Activity.COMPUTING),
   WORKER(Role.WORKER, "", Activity.COMPUTING);
 
   enum Activity {
@@ -30,15 +30,15 @@ enum ThreadGroup {
   private final Pattern namePattern;
   private final Activity activity;
 
-  ThreadGroup(Role role, String namePattern, Activity activity) {
+  ThreadKind(Role role, String namePattern, Activity activity) {
     this.role = role;
     this.namePattern = Pattern.compile(namePattern);
     this.activity = activity;
   }
 
-  static ThreadGroup findGroup(Role role, String threadName) {
+  static ThreadKind findKind(Role role, String threadName) {
     return Arrays.stream(values())
-        .filter(group -> group.role == role && group.namePattern.matcher(threadName).lookingAt())
+        .filter(kind -> kind.role == role && kind.namePattern.matcher(threadName).lookingAt())
         .findFirst()
         .orElseThrow();
   }
