@@ -7,3 +7,5 @@
 3. Do 36 servers carry 300,000 calls/s and 4 million live tasks through a loss and a return?
 
 The smallest cluster for the first two has 12 servers, 8 load generators and a machine for the checker.
+
+The first cluster answered 2 and showed what to fix. The second checks the fix on 12 servers, and then grows to 36 servers and 24 generators for question 3.
