@@ -83,6 +83,21 @@ final class Clients {
                             .putLabels(CUSTOMER_LABEL, payload))),
         taskId,
         HistoryEvent::hasStarted);
+    followTask(taskId);
+  }
+
+  /** Treats the children that have started since the last call like its own tasks. */
+  void followNewChildren() {
+    for (String childId : cluster.committedLog.children.listChildIds()) {
+      if (!taskIds.contains(childId)) {
+        taskIds.add(childId);
+        followTask(childId);
+      }
+    }
+  }
+
+  private void followTask(String taskId) {
+    String payload = TaskProgram.buildPayload(taskId);
     submitUntilAcknowledged(
         scheduler.drawInt(0, 5_000),
         Command.newBuilder()
@@ -92,7 +107,7 @@ final class Clients {
                     .setName(TaskProgram.SIGNAL_NAME)
                     .setValue(ByteString.copyFromUtf8(payload))),
         taskId,
-        HistoryEvent::hasSignalReceived);
+        event -> event.getSignalReceived().getName().equals(TaskProgram.SIGNAL_NAME));
     if (scheduler.drawBoolean(0.05)) {
       submitUntilAcknowledged(
           scheduler.drawInt(0, 10_000),

@@ -25,6 +25,7 @@ import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResendEffect;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.TaskSpecification;
 import dev.baton.raft.Entry;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -46,11 +47,22 @@ final class CommittedLog {
   private final Set<String> deletedTaskIds = new HashSet<>();
   private final Set<Map.Entry<StepId, Integer>> resentAttempts = new HashSet<>();
   private final SetMultimap<String, Integer> lossSequencesByTaskId = HashMultimap.create();
+  final ChildChecker children = new ChildChecker(this);
   private final StateMachine stateMachine =
       new StateMachine(
           Cluster.NAME,
           state,
           new ApplyObserver() {
+            @Override
+            public void onTaskStarted(Task task, TaskSpecification specification) {
+              children.recordStart(task);
+            }
+
+            @Override
+            public void onStateChanged(Task task) {
+              children.checkStateChange(task);
+            }
+
             @Override
             public void onCommandApplied(CommandResult result) {
               checkCommand(unappliedCommands.remove(), result);

@@ -26,7 +26,9 @@ final class FinalStateChecker {
   static void checkLabels(CommittedLog log, String taskId) {
     TaskSnapshot snapshot = log.readTask(taskId);
     Map<String, String> expectedLabels = new HashMap<>();
-    expectedLabels.put(Clients.CUSTOMER_LABEL, TaskProgram.buildPayload(taskId));
+    if (!ChildSteps.isChild(taskId)) {
+      expectedLabels.put(Clients.CUSTOMER_LABEL, TaskProgram.buildPayload(taskId));
+    }
     List<String> stepNames =
         snapshot.getEventsList().stream()
             .filter(HistoryEvent::hasStepScheduled)
@@ -67,7 +69,9 @@ final class FinalStateChecker {
       boolean hasPayload = content.indexOf(payload) >= 0;
       boolean hasLabelHash = content.indexOf(new String(labelHash, ISO_8859_1)) >= 0;
       Invariant.PAYLOAD_ERASURE.check(
-          hasPayload == isRetained && hasLabelHash == isArchived,
+          ChildSteps.isChild(taskId)
+              ? isRetained || !hasPayload
+              : hasPayload == isRetained && hasLabelHash == isArchived,
           "task=%s has is_retained=%b, has_payload=%b and has_label_hash=%b",
           taskId,
           isRetained,

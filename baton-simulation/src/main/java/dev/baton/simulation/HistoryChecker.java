@@ -4,6 +4,7 @@ import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
 import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
+import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
@@ -145,7 +146,7 @@ final class HistoryChecker {
   private void checkSkip() {
     boolean hasFailed =
         IntStream.range(0, steps.size())
-            .filter(index -> steps.get(index).getCompensation())
+            .filter(index -> steps.get(index).getCompensation() && steps.get(index).hasRequest())
             .mapToObj(results::get)
             .allMatch(result -> result != null && result.getOutcome() != OUTCOME_SUCCEEDED);
     Invariant.SAFE_SKIP.check(hasFailed && !isSkipped, "the skip is not due in %s", snapshot);
@@ -182,7 +183,7 @@ final class HistoryChecker {
         "step=%s started after the cancellation in %s",
         step.getName(),
         snapshot);
-    if (!step.getSignalName().isEmpty() && result.getOutcome() == OUTCOME_SUCCEEDED) {
+    if (step.getKind() == STEP_KIND_SIGNAL && result.getOutcome() == OUTCOME_SUCCEEDED) {
       checkSignal(completion.getStepIndex(), result);
     }
     if (discardedIndexes.get(completion.getStepIndex())) {

@@ -40,6 +40,15 @@ enum Invariant {
   LOCAL_ATTEMPT,
   /** A signal reaches a second wait only after the first is withdrawn, and with the same value. */
   SINGLE_SIGNAL_DELIVERY,
+  /** A child step starts one child, unless it is interrupted at once, and gets that child's end. */
+  SINGLE_CHILD,
+
+  /** When a cancelled task ends, each of its children has ended and has nothing to compensate. */
+  CHILDREN_END_FIRST,
+
+  /** A task's signal is saved once if its step succeeds, else never, and after its earlier ones. */
+  ORDERED_TASK_SIGNALS,
+
   /** Only a failed compensation is skipped, and no attempt of it follows. */
   SAFE_SKIP,
   /** A terminated task has failed, and its state and steps stay as they are. */

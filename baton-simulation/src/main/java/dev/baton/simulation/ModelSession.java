@@ -1,6 +1,7 @@
 package dev.baton.simulation;
 
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
+import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
 import com.google.common.collect.HashMultiset;
@@ -316,7 +317,7 @@ final class ModelSession implements WorkerSession {
         }
         if (position > 0
             && program.hasLostWait()
-            && !steps.get(position).getSignalName().isEmpty()) {
+            && steps.get(position).getKind() == STEP_KIND_SIGNAL) {
           withdrawLostWait(update);
         }
         if (steps.get(position).getLocal()) {
@@ -331,7 +332,10 @@ final class ModelSession implements WorkerSession {
         isFinished = true;
         sendUpdate(
             TaskUpdate.newBuilder()
-                .setStateChange(StateChanged.newBuilder().setState(evaluation.finalState())));
+                .setStateChange(
+                    StateChanged.newBuilder()
+                        .setState(evaluation.finalState())
+                        .setHasNoCompensations(ChildSteps.hasNoCompensations(id.getTaskId()))));
       } else if (!hasSentUpdate && requestedAttempts.isEmpty()) {
         sendUpdate(TaskUpdate.newBuilder().setBlockedAtCompletedCount(results.size()));
       }

@@ -1,5 +1,6 @@
 package dev.baton.simulation;
 
+import static dev.baton.protocol.StepKind.STEP_KIND_CHILD;
 import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 
 import com.google.common.base.Ascii;
@@ -53,6 +54,7 @@ public final class Simulation {
       int sampleCount,
       int adoptionCount,
       int requeuedSignalCount,
+      int compensatedChildCount,
       long expiredHistoryCount,
       long maxClockErrorMillis,
       long stateDigest) {}
@@ -141,11 +143,18 @@ public final class Simulation {
             state
                     .getTasks()
                     .streamLiveTasks()
-                    .allMatch(task -> hasEnded(task) || hasUnresolvedEffect(task))
+                    .allMatch(
+                        task ->
+                            hasEnded(task)
+                                || hasUnresolvedEffect(task)
+                                || waitsForAnotherTask(task))
                 && clients.isIdle(),
         operator::resumeWork);
     waitUntil(
-        () -> state.getTasks().streamLiveTasks().allMatch(Simulation::hasEnded),
+        () ->
+            state.getTasks().streamLiveTasks().allMatch(Simulation::hasEnded)
+                && state.getOutbox().getMessageCount() == 0
+                && clients.isIdle(),
         () -> {
           operator.resumeWork();
           operator.decideListedEffects();
@@ -154,6 +163,7 @@ public final class Simulation {
     for (String taskId : clients.getTaskIds()) {
       HistoryChecker.checkHistory(cluster, taskId);
       HoldChecker.checkHistory(cluster.committedLog, taskId);
+      cluster.committedLog.children.checkHistory(taskId);
       FinalStateChecker.checkLabels(cluster.committedLog, taskId);
     }
     long resetCount = countEvents(HistoryEvent::hasStepsDiscarded);
@@ -177,6 +187,7 @@ public final class Simulation {
         cluster.sampleCount,
         cluster.adoptionCount,
         cluster.requeuedSignalCount,
+        cluster.committedLog.children.getCompensatedChildCount(),
         clients.getTaskIds().stream()
             .filter(taskId -> state.getTasks().findRetainedTask(taskId) == null)
             .filter(taskId -> !cluster.committedLog.isDeleted(taskId))
@@ -206,6 +217,7 @@ public final class Simulation {
       scheduleWithinStep(lossProbability * 30, () -> operator.releaseTask(drawTaskId()));
       scheduleWithinStep(0.3, operator::resumeWork);
       scheduleWithinStep(1, clients::readStatus);
+      clients.followNewChildren();
       if (cluster.mode == Mode.MOVING_REPLICAS) {
         scheduleWithinStep(0.1, cluster::startMove);
       }
@@ -215,6 +227,7 @@ public final class Simulation {
     scheduler.runFor(STEP_MILLIS);
     faults.repairFaults();
     scheduler.runFor(FaultInjector.MAX_DURATION_MILLIS);
+    clients.followNewChildren();
   }
 
   /** Restarts all servers with a short history retention, and then with the original one. */
@@ -266,6 +279,7 @@ public final class Simulation {
     while (!condition.getAsBoolean() && scheduler.getNowMillis() < deadlineMillis) {
       actionPerStep.run();
       scheduler.runFor(STEP_MILLIS);
+      clients.followNewChildren();
     }
     Invariant.RECOVERY.check(
         condition.getAsBoolean(),
@@ -285,6 +299,11 @@ public final class Simulation {
 
   private static boolean hasEnded(Task task) {
     return task.awaitsLateSuccess() && task.getOpenSteps().isEmpty();
+  }
+
+  private static boolean waitsForAnotherTask(Task task) {
+    return task.isRetainedByParent()
+        || task.getOpenSteps().stream().anyMatch(step -> step.getKind() == STEP_KIND_CHILD);
   }
 
   private static boolean hasUnresolvedEffect(Task task) {

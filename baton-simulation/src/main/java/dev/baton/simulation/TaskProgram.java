@@ -10,6 +10,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.StepDefinition;
@@ -71,6 +72,7 @@ final class TaskProgram {
       } while (random.nextInt(4) == 0);
       stages.add(stage);
     }
+    ChildSteps.addSteps(taskId, stages);
     stopSteps.add(
         buildEffect(SimulatedProvider.Kind.PLAIN)
             .setCompensation(true)
@@ -136,7 +138,9 @@ final class TaskProgram {
         return evaluateStopSteps(steps, results, resultHash, decisions);
       }
     }
-    return new Evaluation(steps, TASK_STATE_COMPLETED);
+    return decisions.isCompensatedByParent()
+        ? evaluateStopSteps(steps, results, resultHash, decisions)
+        : new Evaluation(steps, TASK_STATE_COMPLETED);
   }
 
   /** A new task repeats a failed compensation at each retry, until it succeeds or is skipped. */
@@ -145,7 +149,8 @@ final class TaskProgram {
       Map<Integer, StepResult> results,
       int resultHash,
       CompensationDecisions decisions) {
-    for (StepDefinition template : stopSteps) {
+    for (StepDefinition template :
+        Iterables.concat(ChildSteps.listCompensations(steps, results), stopSteps)) {
       boolean mustSucceed = !template.getCompensatedStepName().isEmpty();
       boolean isDone = false;
       for (int count = 0; !isDone && count < Math.max(1, decisions.maxAttempts()); count++) {

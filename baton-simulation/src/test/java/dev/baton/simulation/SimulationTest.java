@@ -32,6 +32,8 @@ class SimulationTest {
     assertThat(summaries.stream().mapToLong(Simulation.Summary::adoptionCount).sum()).isPositive();
     assertThat(summaries.stream().mapToLong(Simulation.Summary::requeuedSignalCount).sum())
         .isPositive();
+    assertThat(summaries.stream().mapToInt(Simulation.Summary::compensatedChildCount).sum())
+        .isGreaterThan(SEED_COUNT / 20);
     assertThat(summaries.stream().mapToLong(Simulation.Summary::sampleCount).sum())
         .isGreaterThan(SEED_COUNT / 10);
     assertThat(summaries.stream().mapToInt(Simulation.Summary::refusalCount).sum())
