@@ -16,3 +16,15 @@ The worker's default is no tracing, not `GlobalOpenTelemetry.get()`. That call f
 `getOrNoop` has no such effect, but Spring Boot 4.0 manages the API at 1.55, which lacks it.
 
 A Spring Boot application on 4.0.10 and on 4.2.1 (Protobuf 3 and 4) gave one trace from its HTTP request through the start, a local step and a provider call to the task's end.
+
+## Cost
+
+Single runs of `overload/base`, 7,500 calls/s on two cores a region, on a shared machine:
+
+| Tracing | CPU µs a call | Call delay p99, ms |
+|---|---|---|
+| Off | 496 | 174 |
+| Every task, collector down | 511 | 188 |
+| Every task, 740,000 spans received | 469 | 171 |
+
+The cost of tracing every task is below the noise between runs, which is about 8%. When it is off, a call pays for one empty method, and an update for one comparison.
