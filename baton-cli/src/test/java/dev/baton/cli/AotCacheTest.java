@@ -29,6 +29,7 @@ class AotCacheTest {
       for option; do
         [[ $option != -XX:AOTCacheOutput=* ]] || echo cache >"${option#*=}"
       done
+      [[ $* != *--dry-run* || $(<lib/task.jsa) == intact ]] || exit
       [[ $option != create-aot-cache || ! -e training-fails ]]
       """;
 
@@ -130,6 +131,19 @@ class AotCacheTest {
 
     assertThat(runCommand("task list").contains("AutoCreateSharedArchive"))
         .isEqualTo(availableKibibytes > 5_000);
+  }
+
+  @Test
+  void verifiesClassArchiveOnceAndDeletesItAfterDamage() throws Exception {
+    writeFile("lib/task.jsa", "intact");
+    assertThat(runCommand("task list")).doesNotContain("VerifySharedSpaces");
+    assertThat(runCommand("task list")).doesNotContain("VerifySharedSpaces");
+    assertThat(readInvocations()).filteredOn(line -> line.contains("--dry-run")).hasSize(1);
+
+    writeFile("lib/task.jsa", "damaged");
+
+    assertThat(runCommand("task list")).contains("VerifySharedSpaces").doesNotContain("--dry-run");
+    assertThat(directory.resolve("lib/task.jsa")).doesNotExist();
   }
 
   /** Checks that the command succeeds without output, and returns the last JVM's arguments. */
