@@ -222,6 +222,8 @@ class ChildDataLossTest {
           .setGeneration(task.getProgress().getGeneration());
       boolean hasChildren = task.getAncestorCount() < MAX_DEPTH;
       if (hasChildren && (stepCount == 0 || (stepCount == CHILD_COUNT && task.isStopping()))) {
+        // A replay after a loss can give a child another step index.
+        int rotation = random.nextInt(CHILD_COUNT);
         for (int childIndex = 0; childIndex < CHILD_COUNT; childIndex++) {
           StepDefinition.Builder step =
               update
@@ -229,7 +231,8 @@ class ChildDataLossTest {
                   .setName("step-" + (stepCount + childIndex))
                   .setKind(STEP_KIND_CHILD)
                   .setTargetTaskId(
-                      TaskMessageRules.deriveChildId(task.describeSender(), "step-" + childIndex));
+                      TaskMessageRules.deriveChildId(
+                          task.describeSender(), "step-" + (childIndex + rotation) % CHILD_COUNT));
           if (stepCount == 0) {
             step.setChild(SPECIFICATION);
           } else {

@@ -101,6 +101,33 @@ class ChildTaskTest extends EnvironmentFixture {
     assertThat(listAppliedEffects()).containsExactly("POST /seat", "DELETE /seat-1");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "TAKEOVERS"})
+  void compensatesOnlyConcurrentChildrenAtTheSameTime(Faults faults) {
+    injectFaults(faults);
+    for (String name : List.of("seat", "room")) {
+      provider.stubReply(
+          "DELETE /" + name + "-1", createReply(name).withLatency(Duration.ofSeconds(5)));
+    }
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              context.runChildTask("capture", createLeg("capture"));
+              context.awaitAll(
+                  context.startChildTask("seat", createLeg("seat")),
+                  context.startChildTask("room", createLeg("room")));
+              throw new TaskFailedException("no ticket");
+            });
+
+    environment.advanceTime(Duration.ofSeconds(3));
+    assertThat(task.getChild("seat").getState()).isEqualTo(TASK_STATE_COMPENSATING);
+    assertThat(task.getChild("room").getState()).isEqualTo(TASK_STATE_COMPENSATING);
+    assertThat(task.getChild("capture").getState()).isEqualTo(TASK_STATE_COMPLETED);
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
+    assertThat(listAppliedEffects()).hasSize(6).endsWith("DELETE /capture-1");
+  }
+
   @Test
   void failureCancelsAChildThatIsNotAwaited() {
     deployWaitingLeg();

@@ -96,6 +96,14 @@ final class ChildApplier {
       return CommandResults.rejectUnknownTask(stop.getTaskId());
     }
     CancelRequested cancellation = CancelRequested.newBuilder().setAttribution(PARENT).build();
+    if (stop.getAction() == CHILD_ACTION_COMPENSATE
+        && (!child.isFinished() || child.isRetainedByParent())) {
+      state
+          .getTasks()
+          .editProgress(child)
+          .editMessage(
+              progress -> progress.setCompensationStepIndex(stop.getParent().getStepIndex()));
+    }
     if (!child.isFinished()) {
       return switch (stop.getAction()) {
         case CHILD_ACTION_CANCEL, CHILD_ACTION_COMPENSATE -> tasks.cancelTask(child, cancellation);
@@ -104,7 +112,7 @@ final class ChildApplier {
       };
     }
     if (stop.getAction() == CHILD_ACTION_COMPENSATE) {
-      return compensateFinishedChild(child, cancellation);
+      return compensateFinishedChild(child, stop.getParent(), cancellation);
     }
     if (stop.getAction() == CHILD_ACTION_RELEASE && child.isRetainedByParent()) {
       state.getTasks().editProgress(child).editMessage(TaskProgress.Builder::clearRetainedByParent);
@@ -217,7 +225,8 @@ final class ChildApplier {
     }
   }
 
-  private CommandResult compensateFinishedChild(Task child, CancelRequested cancellation) {
+  private CommandResult compensateFinishedChild(
+      Task child, ParentLink step, CancelRequested cancellation) {
     if (child.isRetainedByParent()) {
       tasks.cancelCompletedTask(child, cancellation);
       return CommandResults.OK;
@@ -229,7 +238,7 @@ final class ChildApplier {
           "The child with id=%s was released in writes that its parent has lost.",
           child.getId());
     }
-    messenger.sendReport(report);
+    messenger.sendReport(report.toBuilder().setParent(step).build());
     return CommandResults.DUPLICATE;
   }
 
@@ -274,11 +283,14 @@ final class ChildApplier {
     return task != null && task.describeSender().instance() == link.getInstance() ? task : null;
   }
 
-  /** A parent has at most one open step for a child: the one that starts it, or a compensation. */
-  private static @Nullable OpenStep findStep(Task parent, ReportChild report) {
+  /** A parent has at most one open step for a child. Only lost writes change that step's index. */
+  private @Nullable OpenStep findStep(Task parent, ReportChild report) {
     OpenStep hinted = parent.findOpenStep(report.getParent().getStepIndex());
     if (hinted != null && isStepOf(hinted, report)) {
       return hinted;
+    }
+    if (state.getRecord().getDataLossesCount() == 0) {
+      return null;
     }
     return parent.getOpenSteps().stream()
         .filter(step -> isStepOf(step, report))

@@ -41,6 +41,7 @@ import dev.baton.protocol.StepResult;
 import dev.baton.protocol.StopChild;
 import dev.baton.protocol.TaskProgress;
 import dev.baton.protocol.TaskState;
+import dev.baton.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +153,11 @@ final class TaskMessenger {
     String childTaskId = step.getRecord().getChildTaskId();
     OutboundMessage.Builder message =
         MessageOutbox.buildMessage(
-            childTaskId, buildStop(buildLink(step.getTask()).build(), childTaskId, action));
+            childTaskId,
+            buildStop(
+                buildLink(step.getTask()).setStepIndex(step.getIndex()).build(),
+                childTaskId,
+                action));
     if (action == CHILD_ACTION_COMPENSATE) {
       message.setStep(step.buildId());
     }
@@ -224,9 +229,14 @@ final class TaskMessenger {
   private void reportState(Task child, ParentLink parent, StateChangedOrBuilder change) {
     boolean isCompleted = change.getState() == TASK_STATE_COMPLETED;
     boolean isCompensable = isCompleted && !change.getHasNoCompensations();
+    WireReader compensationIndex =
+        child.getProgress().findField(TaskProgress.COMPENSATION_STEP_INDEX_FIELD_NUMBER);
     ReportChild report =
         ReportChild.newBuilder()
-            .setParent(parent)
+            .setParent(
+                compensationIndex.isPresent()
+                    ? parent.toBuilder().setStepIndex(compensationIndex.getInt()).build()
+                    : parent)
             .setChildTaskId(child.getId())
             .setStatus(
                 ChildStatus.newBuilder()

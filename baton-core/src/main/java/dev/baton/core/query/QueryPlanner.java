@@ -84,6 +84,7 @@ public final class QueryPlanner {
         .putAllUnresolvedCountsByProvider(countNames(state.getSteps().getUnresolvedProviders()))
         .putAllConflictedCountsByProvider(countNames(state.getConflicts().getProviders()))
         .setHeldTaskCount(state.countHeldTasks())
+        .setOutboxMessageCount(state.getOutbox().getMessageCount())
         .setHeldEffectCount(countHeldEffects(state))
         .setDataLossSuspected(state.isDataLossSuspected())
         .putAllPausedProviders(state.getRecord().getPausedProvidersMap())

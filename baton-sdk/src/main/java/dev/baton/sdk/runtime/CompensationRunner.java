@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the compensations of successful steps, one at a time and latest first. One that fails, or
- * that the server defers for its unknown outcome, does not hold the others.
+ * that the server defers for its unknown outcome, does not hold the others. Children that have run
+ * at the same time are compensated at the same time.
  *
  * <p>Invariant: a compensation gets a new attempt only if each earlier one has had no effect, and
  * an operator has retried the task since.
@@ -63,6 +64,9 @@ final class CompensationRunner {
   private final Map<String, Run> runsByEffectName = new LinkedHashMap<>();
   private final Set<String> firstAttemptNames = new HashSet<>();
 
+  /** The started runs that the next one may have to wait for, latest effect first. */
+  private final Queue<Run> openRuns = new ArrayDeque<>();
+
   CompensationRunner(StepScheduler scheduler, LocalStepRunner localSteps, RecordedHistory history) {
     this.scheduler = scheduler;
     this.localSteps = localSteps;
@@ -92,6 +96,7 @@ final class CompensationRunner {
         }
       }
     }
+    awaitOpenRuns();
     return scheduler.recordValue(
         stepName, Boolean.class, () -> runs.stream().allMatch(this::isDone));
   }
@@ -109,6 +114,7 @@ final class CompensationRunner {
     }
     listRuns(compensations).forEach(run -> runsByEffectName.putIfAbsent(run.effectName, run));
     runsByEffectName.values().forEach(this::startRun);
+    awaitOpenRuns();
     Queue<Step> attempts = new ArrayDeque<>();
     runsByEffectName.values().stream()
         .map(run -> run.attempt)
@@ -160,20 +166,40 @@ final class CompensationRunner {
             .allMatch(attempt -> attempt.isCompleted() && !attempt.hasApplied());
   }
 
-  /** Returns once the next compensation may start. */
+  /** Waits until {@code run} may start, and starts it. */
   private void startRun(Run run) {
     if (run.isStarted) {
       return;
     }
     run.isStarted = true;
+    if (!overlapsOpenRuns(run.compensation.getEffect())) {
+      awaitOpenRuns();
+    }
     if (allowsAttempt(run)) {
       buildAndSend(run);
     } else {
       replayFunction(run);
       resumeLocalAttempts(run);
     }
-    Step attempt = run.attempt;
-    if (attempt != null) {
+    if (run.attempt != null) {
+      openRuns.add(run);
+      if (run.attempt.getChildTaskId() == null) {
+        awaitOpenRuns();
+      }
+    }
+  }
+
+  private boolean overlapsOpenRuns(Step effect) {
+    Run latest = openRuns.peek();
+    return latest != null
+        && effect.getChildTaskId() != null
+        && latest.compensation.getEffect().getChildTaskId() != null
+        && effect.overlapsStep(latest.compensation.getEffect());
+  }
+
+  private void awaitOpenRuns() {
+    while (!openRuns.isEmpty()) {
+      Step attempt = requireNonNull(openRuns.remove().attempt);
       localSteps.awaitCondition(() -> attempt.isCompleted() || attempt.isDeferred());
     }
   }

@@ -23,6 +23,7 @@ final class Step {
   private final boolean isCompensation;
   private final boolean isWait;
   private boolean isCompensable;
+  private int stepCountAtCompletion = Integer.MAX_VALUE;
   private boolean isWithdrawn;
   private volatile boolean isDetached;
   private volatile boolean isDeferred;
@@ -138,7 +139,13 @@ final class Step {
     this.commitOrder = commitOrder;
   }
 
-  void complete(StepResult result) {
+  /** Returns whether {@code laterStep} was scheduled while this step was open. */
+  boolean overlapsStep(Step laterStep) {
+    return laterStep.index < stepCountAtCompletion;
+  }
+
+  void complete(StepResult result, int stepCount) {
+    stepCountAtCompletion = stepCount;
     this.result = result;
   }
 

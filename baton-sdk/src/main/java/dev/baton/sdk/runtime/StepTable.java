@@ -167,7 +167,7 @@ final class StepTable {
   void completeUncommitted(int index, StepResult result) {
     Step step = findPendingStep(index);
     if (step != null && !step.isCompleted()) {
-      step.complete(result);
+      step.complete(result, stepCount);
       completedCount++;
       uncommittedCount++;
     }

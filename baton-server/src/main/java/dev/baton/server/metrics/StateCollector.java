@@ -176,6 +176,11 @@ public final class StateCollector implements MultiCollector {
         Labels.EMPTY,
         summaries.stream().mapToLong(ShardSummary::getHeldTaskCount).sum());
     samples.addGauge(
+        "baton_outbox_messages",
+        "Messages between tasks that their shard has yet to deliver",
+        Labels.EMPTY,
+        summaries.stream().mapToLong(ShardSummary::getOutboxMessageCount).sum());
+    samples.addGauge(
         "baton_live_tasks",
         "Unfinished tasks in the shards that this server leads.",
         Labels.EMPTY,
