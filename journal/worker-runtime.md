@@ -26,6 +26,9 @@ Java-WebSocket queues without a bound, so a pong could not pass updates, and rep
 and restores all at once. Resuming tasks in a chain, without touching the JVM's scheduler, was rejected unbuilt: an unpark from a carrier wakes another carrier too. A scheduler of the SDK's own needs `--add-opens`.
 The first version restored the parallelism but woke no carrier, because the pool signals only for a submission to an empty queue: a backlog behind a task of 300 ms waited for all of it. A submission from a new thread ends that in 2 ms.
 
+**The limit is now off unless the worker declares a dedicated JVM** (`setDedicatedJvm`), as the harness's worker does. It applies to the whole JVM, and its probe runs only when a frame arrives,
+so an embedding application's requests shared one carrier and waited up to 10 ms, or for the next frame. Tying it to `runUntilShutdown` was rejected, because an application can call that too.
+
 **Batches follow the frames.** The writer woke at the first update, slept for 0.75 ms and woke again. Now a virtual thread that is queued behind a frame's tasks wakes it once,
 and updates are encoded straight into its buffer, which removes two copies, or 2.1 of the 20.5 KB that a call allocates. The writer fell from 7.8 to 4.4 µs at 4,800 calls/s, in separate runs.
 
