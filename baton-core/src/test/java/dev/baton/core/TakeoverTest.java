@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TakeoverTest extends ShardFixture {
-  private static final Duration LEASE_WAIT = Duration.ofMillis(440);
+  private static final Duration LEASE_WAIT = Duration.ofMillis(330);
 
   private record JournalCost(int entryCount, long commandCount) {}
 
@@ -51,7 +51,7 @@ class TakeoverTest extends ShardFixture {
     RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
 
     electLeader();
-    runFor(Duration.ofMillis(400));
+    runFor(Duration.ofMillis(300));
 
     assertThat(getSnapshot(TASK_ID).getSummary().getOwnerEpoch())
         .isEqualTo(call.call().ownerEpoch());

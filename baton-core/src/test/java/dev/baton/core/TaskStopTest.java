@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A saved stop ends the unsent calls, and the task ends in a state that matches its effects. */
 final class TaskStopTest extends ShardFixture {
-  private static final Duration TIMEOUT = Duration.ofMillis(200);
+  private static final Duration TIMEOUT = Duration.ofMillis(150);
 
   @ParameterizedTest
   @ValueSource(strings = {"cancellation", "timeout", "termination"})

@@ -23,6 +23,12 @@ final class Peer {
 
   private static final long PAUSE_RETENTION_MILLIS = 60_000;
 
+  /** The share of the timeouts that a regular peer gets. See journal/takeover.md. */
+  private static final int REGULAR_TIMEOUT_PERCENT = 75;
+
+  /** Covers the load of a takeover, which lengthens the pauses of the surviving servers. */
+  private static final long FAILURE_RETENTION_MILLIS = 10_000;
+
   /** The caller's policy finds this server too slow to lead. */
   boolean isDistrusted;
 
@@ -37,6 +43,12 @@ final class Peer {
 
   /** Runs from the end of the last silence that passed as a failure, and was only a pause. */
   private final Stopwatch sincePause;
+
+  /** Runs from the end of the last silence of over half of a regular peer's failure timeout. */
+  private final Stopwatch sinceLongSilence;
+
+  /** Whether its envelopes have been punctual for a minute. It changes only at a receipt. */
+  private boolean isRegular;
 
   private boolean hasPausedRepeatedly;
   private Health health = Health.ALIVE;
@@ -54,6 +66,7 @@ final class Peer {
     sincePause = new Stopwatch(server);
     sinceReceipt = Stopwatch.createStarted(server);
     sinceEcho = Stopwatch.createStarted(server);
+    sinceLongSilence = Stopwatch.createStarted(server);
   }
 
   Health getHealth() {
@@ -82,6 +95,7 @@ final class Peer {
     if (envelope.incarnation() == incarnation) {
       recordSilence();
     }
+    updateRegularity(/* hasRestarted= */ envelope.incarnation() != incarnation);
     incarnation = envelope.incarnation();
     receivedSequence = envelope.sequence();
     echoedClaimsVersion = envelope.echoedClaimsVersion();
@@ -103,6 +117,7 @@ final class Peer {
     Health previousHealth = health;
     if (isSilentFor(server.options.failureTimeoutMillis())) {
       health = Health.FAILED;
+      server.sincePeerFailure.restart();
     } else {
       health =
           isSilentFor(server.options.suspicionTimeoutMillis()) ? Health.SUSPECTED : Health.ALIVE;
@@ -142,6 +157,20 @@ final class Peer {
     }
   }
 
+  private void updateRegularity(boolean hasRestarted) {
+    long timeoutMillis = shortenTimeout(server.options.failureTimeoutMillis());
+    if (hasRestarted || sinceReceipt.hasReached(timeoutMillis / 2)) {
+      sinceLongSilence.restart();
+    }
+    isRegular =
+        sinceLongSilence.hasReached(PAUSE_RETENTION_MILLIS)
+            && server.sincePeerFailure.isDue(FAILURE_RETENTION_MILLIS);
+  }
+
+  private static long shortenTimeout(long timeoutMillis) {
+    return timeoutMillis * REGULAR_TIMEOUT_PERCENT / 100;
+  }
+
   /**
    * An election costs about as much as such a pause, and its load causes the next one. See
    * journal/bugs/K49-elections.md.
@@ -153,7 +182,10 @@ final class Peer {
   }
 
   private boolean isSilentFor(long baseTimeoutMillis) {
-    long timeoutMillis = baseTimeoutMillis + getTimeoutExtensionMillis();
+    long timeoutMillis =
+        isRegular
+            ? shortenTimeout(baseTimeoutMillis)
+            : baseTimeoutMillis + getTimeoutExtensionMillis();
     // An echo suffers the jitter and loss of both directions, so its timeout is longer.
     return sinceReceipt.hasReached(timeoutMillis)
         || sinceEcho.hasReached(timeoutMillis + server.options.failureTimeoutMillis());

@@ -7,7 +7,8 @@ import static com.google.common.base.Preconditions.checkArgument;
  *
  * @param heartbeatIntervalMillis the longest time between two envelopes to a peer
  * @param suspicionTimeoutMillis the silence of a leader's server after which pre-votes are sent
- * @param failureTimeoutMillis the silence after which an election starts
+ * @param failureTimeoutMillis the silence after which an election starts. A peer whose envelopes
+ *     have been punctual for a minute gets three quarters of this and the suspicion timeout.
  * @param retryIntervalMillis the time after which an unanswered message is repeated. It should
  *     exceed the round-trip time.
  * @param replicaTimeoutMillis how long a replica on a live server may leave its leader unanswered

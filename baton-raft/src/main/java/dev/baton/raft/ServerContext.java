@@ -23,6 +23,9 @@ final class ServerContext {
   final List<Write> writes = new ArrayList<>();
   final List<Event> events = new ArrayList<>();
 
+  /** Runs from the last moment at which any peer counted as failed. */
+  final Stopwatch sincePeerFailure = new Stopwatch(this);
+
   /** The batch that {@link #writes} will form. Invariant: syncedBatchId < openBatchId. */
   long openBatchId = 1;
 

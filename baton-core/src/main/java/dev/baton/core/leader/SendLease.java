@@ -18,7 +18,7 @@ import dev.baton.protocol.ShardRecordOrBuilder;
  */
 public final class SendLease {
   /** The wait for it ends before an election does, and so does not lengthen a takeover. */
-  private static final long BASE_DURATION_NANOS = MILLISECONDS.toNanos(400);
+  private static final long BASE_DURATION_NANOS = MILLISECONDS.toNanos(300);
 
   /**
    * Bounds the margin by which a lease exceeds the commit latency, since a takeover waits for it.

@@ -284,7 +284,7 @@ public final class RaftLoop implements Executor, Closeable {
         logger.info("node={} answers again", peerName);
       }
     } else if (failedPeerNames.add(peerName)) {
-      logger.warn("node={} has not answered for {} ms", peerName, OPTIONS.failureTimeoutMillis());
+      logger.warn("node={} has not answered within the failure timeout", peerName);
     }
   }
 

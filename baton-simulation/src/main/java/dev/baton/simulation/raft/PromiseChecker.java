@@ -71,7 +71,14 @@ final class PromiseChecker {
         recordPromise(sender, recipient, term, 0);
       }
       case Message.AppendResponse response -> {
-        checkDurable(sender, message, response.syncedIndex() <= image.getLastPosition().index());
+        // While the response awaited a sync, a returned disk can have replaced its branch.
+        boolean isBranchDiscarded =
+            log.isRecovering()
+                && !image.getConfiguration().lineage().equals(message.committed().lineage());
+        checkDurable(
+            sender,
+            message,
+            response.syncedIndex() <= image.getLastPosition().index() || isBranchDiscarded);
         acknowledgements.merge(
             new FollowerTerm(sender.name, term),
             new Acknowledgement(response.syncedIndex(), cluster.scheduler.getNowMillis()),

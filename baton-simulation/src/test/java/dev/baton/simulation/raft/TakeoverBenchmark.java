@@ -75,12 +75,13 @@ public final class TakeoverBenchmark {
           timeoutMillis + " ms",
           measureDesign(new long[] {timeoutMillis / 2, timeoutMillis, 1, 0})
               + " | "
-              + measureFalseTakeovers(new long[] {timeoutMillis}));
+              + designs
+                  .get(2)
+                  .runPatched(TakeoverBenchmark.class, "measureFalseTakeovers", timeoutMillis));
     }
     printRow(
         "400 ms, or 300 ms for a regular peer",
-        " | | | | "
-            + designs.get(2).runPatched(TakeoverBenchmark.class, "measureFalseTakeovers", 400));
+        " | | | | " + measureFalseTakeovers(new long[] {400}));
   }
 
   /** {@code arguments} holds the failure timeout. */

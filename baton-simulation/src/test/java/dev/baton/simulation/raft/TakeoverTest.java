@@ -3,8 +3,10 @@ package dev.baton.simulation.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.raft.Envelope;
+import dev.baton.raft.Event;
 import dev.baton.raft.Message;
 import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +57,48 @@ class TakeoverTest {
     assertThat(c.disk.syncCount).isEqualTo(syncCount + 1);
     // The last heartbeat's transit, the timeout, one round trip, and a tick and a sync.
     assertThat(durationMillis).isLessThanOrEqualTo(20 + 400 + 80 + 15);
+  }
+
+  @Test
+  void replacesRegularPeerAfterShorterTimeout() {
+    cluster.scheduler.runFor(61_000);
+
+    a.crashProcess();
+
+    assertThat(fixture.waitUntil(() -> fixture.isLeaderOfAllShards(b)))
+        .isLessThanOrEqualTo(20 + 300 + 80 + 15);
+  }
+
+  @Test
+  void keepsWholeTimeoutForOneMinuteAfterShortPause() {
+    cluster.scheduler.runFor(61_000);
+    pauseServer(a, 170);
+    cluster.scheduler.runFor(50_000);
+
+    pauseServer(a, 330);
+
+    assertThat(cluster.getElectionCount()).isEqualTo(initialElectionCount);
+  }
+
+  @Test
+  void keepsWholeTimeoutAfterFailureOfAnotherPeer() {
+    cluster.scheduler.runFor(61_000);
+    c.crashProcess();
+    cluster.scheduler.runFor(1_000);
+    var leaderChangeCount = new AtomicInteger();
+    cluster.eventObserver =
+        (_, event) -> leaderChangeCount.addAndGet(event instanceof Event.LeaderChanged ? 1 : 0);
+
+    pauseServer(a, 330);
+
+    assertThat(leaderChangeCount).hasValue(0);
+  }
+
+  private void pauseServer(SimulatedServer server, long durationMillis) {
+    server.setPaused(true);
+    cluster.scheduler.runFor(durationMillis);
+    server.setPaused(false);
+    cluster.scheduler.runFor(1_000);
   }
 
   @Test
