@@ -7,5 +7,8 @@ public interface ClusterMonitor {
   /** Returns why this server is not ready, or null if it has caught up and reaches a majority. */
   @Nullable String findNotReadyReason();
 
+  /** Returns whether this server needs all its CPU to catch up, and other regions are ready. */
+  boolean isSaturatedByCatchUp();
+
   ClusterStatus getStatus();
 }

@@ -1,6 +1,7 @@
 package dev.baton.server.cluster;
 
 import com.google.common.collect.Lists;
+import dev.baton.protocol.Limits;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.protocol.ReplicaMove;
@@ -39,6 +40,7 @@ public final class NodeMonitor implements ClusterMonitor {
   private final Map<ShardHost, StallDetector> stallDetectors = new HashMap<>();
 
   private volatile @Nullable String notReadyReason = "The server is starting.";
+  private volatile boolean saturatedByCatchUp;
   private volatile boolean draining;
   private volatile boolean resultsSaved;
 
@@ -61,6 +63,11 @@ public final class NodeMonitor implements ClusterMonitor {
   @Override
   public @Nullable String findNotReadyReason() {
     return draining ? "The server is draining." : notReadyReason;
+  }
+
+  @Override
+  public boolean isSaturatedByCatchUp() {
+    return saturatedByCatchUp;
   }
 
   @Override
@@ -96,6 +103,14 @@ public final class NodeMonitor implements ClusterMonitor {
       }
     }
     notReadyReason = updateReadiness(placement);
+    // It lasts until the backlogs end, because refused clients no longer add to the CPU use.
+    saturatedByCatchUp =
+        notReadyReason != null
+            && (saturatedByCatchUp
+                || ServerState.computeUtilization(status.getLoad())
+                    >= Bottleneck.RELAXED_UTILIZATION)
+            && localShards.getHosts().stream().anyMatch(host -> host.getReplica().hasBacklog())
+            && areOtherRegionsReady(placement);
     List<Integer> caughtUpShards = listCaughtUpShards(placement);
     warmUp.recordLag(localShards.getMaxThreadLag(), !caughtUpShards.isEmpty(), System.nanoTime());
     if (notReadyReason != null && !draining && warmUp.isWarm()) {
@@ -112,6 +127,16 @@ public final class NodeMonitor implements ClusterMonitor {
             .setAwaitingResults(draining && !resultsSaved)
             .setThreadBlocked(isBlocked(localShards.getMaxThreadLag()))
             .build());
+  }
+
+  private boolean areOtherRegionsReady(Placement placement) {
+    return placement.listMembers().stream()
+            .filter(member -> exchange.getStatus(member.getName()).getReady())
+            .map(Member::getRegion)
+            .filter(region -> !region.equals(directory.getLocalRegion()))
+            .distinct()
+            .count()
+        >= Limits.REGION_COUNT - 1;
   }
 
   private List<NodeStatus> listPeerStatuses(List<String> nodeNames) {

@@ -113,7 +113,7 @@ final class PlacementPolicy {
             : evictShards(cluster, self, shards, eviction, nowNanos);
     NodeStatus.Builder status =
         NodeStatus.newBuilder()
-            .setShardMicrocores(costEstimator.updateEstimate(self, getHistory(self), nowNanos))
+            .setShardMicrocores(costEstimator.updateEstimate(self, cluster.listPeers(self), getHistory(self), nowNanos))
             .setCongested(
                 limiter.areLinksSlow() && self.status().getCallCounters().getOpenCallCount() > 0);
     LeaderLimit limit = limiter.findLimit();

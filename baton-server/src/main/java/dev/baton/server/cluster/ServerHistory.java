@@ -1,6 +1,5 @@
 package dev.baton.server.cluster;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.protocol.Hello;
@@ -15,7 +14,9 @@ final class ServerHistory {
   private static final long FLAPPING_HOLD_DOWN_NANOS = SECONDS.toNanos(20);
 
   private static final int MAX_FAILURE_COUNT = 4;
-  private static final long FAILURE_RESET_NANOS = MINUTES.toNanos(2);
+
+  /** Counts from the return, and exceeds the longest hold-down. */
+  private static final long FAILURE_RESET_NANOS = SECONDS.toNanos(90);
 
   /** Outlasts nearly every call. Until then the server's replicas fall behind. */
   private static final long MAX_CONGESTION_NANOS = SECONDS.toNanos(25);

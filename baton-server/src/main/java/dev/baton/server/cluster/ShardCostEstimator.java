@@ -3,6 +3,8 @@ package dev.baton.server.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.List;
+
 /**
  * Estimates the CPU that one server needs for a followed shard. It follows the machine's speed and
  * the cluster's load within seconds, but not a collection, a compaction or a takeover's task loads.
@@ -24,8 +26,18 @@ final class ShardCostEstimator {
     sampledAtNanos = nowNanos;
   }
 
-  /** Returns the estimate in millionths of a core, or 0 before the first sample. */
-  int updateEstimate(ServerState server, ServerHistory history, long nowNanos) {
+  /** Returns the estimate in millionths of a core, or 0 while no server has a sample. */
+  int updateEstimate(
+      ServerState server, List<ServerState> peers, ServerHistory history, long nowNanos) {
+    if (microcores == 0) {
+      // A server that has started under load compiles, and would overstate its cost twofold.
+      microcores =
+          peers.stream()
+              .mapToInt(peer -> peer.status().getShardMicrocores())
+              .filter(peerMicrocores -> peerMicrocores > 0)
+              .average()
+              .orElse(0);
+    }
     // The backlogs of a server that is not ready take all CPU, whatever a shard needs.
     if (nowNanos - sampledAtNanos >= SAMPLE_INTERVAL_NANOS
         && server.status().getReady()

@@ -69,7 +69,7 @@ public final class HttpApi {
         new RequestPipeline(
             new AccessControl(security, config),
             connections,
-            new RequestAdmission(backend.admission(), config.shardCount()),
+            new RequestAdmission(backend.admission(), backend.monitor(), config.shardCount()),
             limits,
             new ErrorCounters(backend.meterRegistry()));
 

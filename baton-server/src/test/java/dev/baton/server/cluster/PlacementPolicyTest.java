@@ -314,6 +314,27 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void keepsShardsOfSecondFailureOnServerThatStillCompiles() {
+    cluster.load = 0.6;
+    cluster.runForSeconds(10);
+    cluster.getStatus("c1").setReady(false);
+    cluster.getServer("c1").clientCores = 1.1;
+    failForSeconds("c1", 10);
+    cluster.runForSeconds(10);
+    cluster.getStatus("c1").setReady(true);
+    cluster.runForSeconds(0.3);
+
+    cluster.getServer("c1").clientCores = 0.6;
+    cluster.stopServer("b1");
+    cluster.electLeaders(cluster.listAllShards().subList(0, 12), "a");
+    cluster.electLeaders(cluster.listAllShards().subList(12, 24), "c");
+    cluster.resetCounters();
+    cluster.runForSeconds(6);
+
+    assertThat(cluster.getHandoverCount()).isZero();
+  }
+
+  @Test
   void returnsNoShardWhileWorkersWarmUp() {
     failForSeconds("c1", 10);
     cluster.getStatus("c1").setWarmingUp(true);

@@ -61,6 +61,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   volatile Set<Integer> unreachableShards = Set.of();
   volatile List<Integer> lostShards = List.of();
   volatile String notReadyReason;
+  volatile boolean isSaturatedByCatchUp;
   volatile boolean isProviderPaused;
   volatile ShardSummary summaryFields = ShardSummary.getDefaultInstance();
   volatile Supplier<ClusterStatus> statusSource = Samples::createStatusWithoutRegionC;
@@ -156,6 +157,11 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   @Override
   public String findNotReadyReason() {
     return notReadyReason;
+  }
+
+  @Override
+  public boolean isSaturatedByCatchUp() {
+    return isSaturatedByCatchUp;
   }
 
   @Override

@@ -159,6 +159,15 @@ class TaskApiTest {
   }
 
   @Test
+  void refusesStartsAndReadsButNotOperatorsWhileCatchUpSaturatesCpu() throws Exception {
+    api.cluster.isSaturatedByCatchUp = true;
+
+    assertProblem(startTask("trip", "1"), 503, "NO_QUORUM", "catch up");
+    assertProblem(api.sendRequest("GET", "/v1/tasks/trip", ""), 503, "NO_QUORUM", "catch up");
+    assertThat(api.sendRequest("GET", "/v1/cluster", "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void answersEveryErrorWithAProblemDocument() throws Exception {
     api.cluster.notReadyReason = "no majority";
 

@@ -4,13 +4,14 @@ import com.google.common.primitives.Longs;
 import dev.baton.core.admission.AdmissionController;
 import dev.baton.core.admission.WorkClass;
 import dev.baton.protocol.TaskHash;
+import dev.baton.server.cluster.ClusterMonitor;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the {@link AdmissionController} about a request, from its head alone. */
-public record RequestAdmission(AdmissionController controller, int shardCount) {
+public record RequestAdmission(AdmissionController controller, ClusterMonitor monitor, int shardCount) {
   /** Returns the shard of a start or a signal, and 0 for other requests. */
   int findShard(WorkClass workClass, RoutingContext context) {
     return isTaskInput(workClass)
@@ -20,6 +21,11 @@ public record RequestAdmission(AdmissionController controller, int shardCount) {
 
   @Nullable ApiException findRefusal(
       WorkClass workClass, HttpServerRequest request, int shard, long bodyBacklogMillis) {
+    if (workClass != WorkClass.CONTROL && monitor.isSaturatedByCatchUp()) {
+      // Unlike OVERLOADED, this code makes a client prefer another server.
+      return new ApiException(
+          ErrorCode.NO_QUORUM, "This server needs its CPU to catch up. Use another region.");
+    }
     long nowNanos = System.nanoTime();
     String refusal =
         isTaskInput(workClass) ? controller.findBodyRefusal(getBodyBytes(request), nowNanos) : null;
