@@ -60,6 +60,10 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
     Message.Body body = message.body();
     if (body instanceof Message.Append || body instanceof Message.InstallSnapshot) {
       if (message.committed().lineage().excludes(state.log.getCommittedPosition())) {
+        if (state.log.getLineage().isLaterThan(message.committed().lineage())) {
+          // Its claim on this term ends the pre-votes, so no other message would show the branch.
+          rejectStaleMessage(senderName, message);
+        }
         return;
       }
       discardExcludedEntries(message);

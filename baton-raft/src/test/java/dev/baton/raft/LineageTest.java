@@ -229,6 +229,22 @@ class LineageTest {
   }
 
   @Test
+  void showsItsBranchToLeaderOfReturnedDisksInTheSameTerm() {
+    Configuration voters = VOTERS.withLineage(BRANCHED);
+    var node =
+        new ScriptedReplica(
+            RaftOptions.DEFAULT,
+            0,
+            ScriptedReplica.createStoredLog(voters, 3, 1, 1, 2, 2, 3, 3),
+            new Snapshot(CURRENT.position(), voters, 6));
+    node.committedByPeer.put("b", createPosition(LINEAGE, 1, 2));
+
+    node.receiveMessage("b", 3, ScriptedReplica.createAppend(new LogPosition(2, 9), 2));
+
+    assertThat(node.takeMessages("b", Message.AppendRejection.class)).hasSize(1);
+  }
+
+  @Test
   void passesOnLossOfLeaderWhoseBranchHasNotArrived() {
     var node = ScriptedReplica.startFollower(3, 1, 1);
     node.committedByPeer.put("c", createPosition(BRANCHED, 1, 2));

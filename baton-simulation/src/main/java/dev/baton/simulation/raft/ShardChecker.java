@@ -275,7 +275,30 @@ final class ShardChecker {
     recoveryMillis = cluster.scheduler.getNowMillis();
     recoveryIndex = entries.getIndex();
     commits.clear();
-    entries.listPrefixes().forEach(prefix -> addCommit(prefix, entries.getLastEntry().term()));
+    long latestTerm = leaderNameByTerm.keySet().stream().reduce(0L, Math::max);
+    findLongestExtension(entries)
+        .listPrefixes()
+        .forEach(
+            prefix ->
+                addCommit(
+                    prefix,
+                    prefix.getIndex() <= entries.getIndex()
+                        ? entries.getLastEntry().term()
+                        : latestTerm));
+  }
+
+  /** A leader that was paused can end the recovery after its successor has applied more. */
+  private AppliedEntries findLongestExtension(AppliedEntries entries) {
+    AppliedEntries longest = entries;
+    for (SimulatedServer server : cluster.servers) {
+      SimulatedReplica replica = server.replicas[shard];
+      if (replica != null
+          && replica.appliedEntries.getIndex() > longest.getIndex()
+          && replica.appliedEntries.getPrefix(entries.getIndex()).digest == entries.digest) {
+        longest = replica.appliedEntries;
+      }
+    }
+    return longest;
   }
 
   /** Returns the prefix that ends with the last command from before the loss. */
