@@ -23,13 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class NodeStatusExchange {
   private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(700);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
-  // A restarted server is reachable before its first status arrives. Its old status would make it
-  // ready for that moment, and the end of that would count as another failure.
   private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(5);
 
   private record Delivery(NodeStatus status, long sentAtNanos, CompletableFuture<?> reply) {}
 
-  private record Receipt(NodeStatus status, long receivedAtNanos) {}
+  private record Receipt(NodeStatus status, long receivedAtNanos, boolean isOutdated) {}
 
   private final PeerTransport transport;
   private final MonotonicClock clock;
@@ -53,8 +51,16 @@ public final class NodeStatusExchange {
 
   /** Returns the empty status for a server that is not reachable. */
   public NodeStatus getStatus(String nodeName) {
-    Receipt receipt = isReachable(nodeName) ? receipts.get(nodeName) : null;
+    Receipt receipt = receipts.get(nodeName);
+    if (receipt != null && !receipt.isOutdated() && !isReachable(nodeName)) {
+      // A server that returns is reachable before its next status arrives. Its old status would
+      // make it ready for that moment, and the end of that would count as another failure.
+      receipts.replace(
+          nodeName, receipt, new Receipt(receipt.status(), receipt.receivedAtNanos(), true));
+      return NodeStatus.getDefaultInstance();
+    }
     return receipt == null
+            || receipt.isOutdated()
             || clock.getNanos() - receipt.receivedAtNanos() > MAX_STATUS_AGE.toNanos()
         ? NodeStatus.getDefaultInstance()
         : receipt.status();
@@ -106,6 +112,6 @@ public final class NodeStatusExchange {
               .status()
               .getWorkersList());
     }
-    receipts.put(senderName, new Receipt(status.build(), clock.getNanos()));
+    receipts.put(senderName, new Receipt(status.build(), clock.getNanos(), false));
   }
 }

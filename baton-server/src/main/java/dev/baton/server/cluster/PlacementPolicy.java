@@ -104,6 +104,10 @@ final class PlacementPolicy {
           .computeIfAbsent(server.name(), _ -> new ServerHistory(nowNanos))
           .recordState(server, nowNanos);
     }
+    if (!self.canLead()) {
+      // To an isolated server, all others seem to have failed.
+      histories.values().forEach(ServerHistory::clearFailures);
+    }
     limiter.updateLimit(self, cluster.listPeers(self), nowNanos);
     List<Integer> shards = updatePendingHandovers(cluster, leaderShards, nowNanos);
     Eviction eviction = findEviction(cluster, self, shards.size(), nowNanos);
@@ -113,7 +117,9 @@ final class PlacementPolicy {
             : evictShards(cluster, self, shards, eviction, nowNanos);
     NodeStatus.Builder status =
         NodeStatus.newBuilder()
-            .setShardMicrocores(costEstimator.updateEstimate(self, cluster.listPeers(self), getHistory(self), nowNanos))
+            .setShardMicrocores(
+                costEstimator.updateEstimate(
+                    self, cluster.listPeers(self), getHistory(self), nowNanos))
             .setCongested(
                 limiter.areLinksSlow() && self.status().getCallCounters().getOpenCallCount() > 0);
     LeaderLimit limit = limiter.findLimit();

@@ -67,6 +67,10 @@ final class ServerHistory {
     }
   }
 
+  void clearFailures() {
+    failureCount = 0;
+  }
+
   boolean isCongested(long nowNanos) {
     return isCongested && nowNanos - congestedAtNanos < MAX_CONGESTION_NANOS;
   }

@@ -30,7 +30,21 @@ class NodeStatusExchangeTest {
     assertThat(exchange.getStatus("a1")).isEqualTo(status);
   }
 
+  @Test
+  void ignoresStatusFromBeforeShortIsolation() {
+    var transport = new LoopbackTransport();
+    var exchange = new NodeStatusExchange(transport, () -> 0);
+    exchange.publishStatus(List.of("a1"), NodeStatus.newBuilder().setReady(true).build());
+    transport.silenceDuration = Duration.ofSeconds(3);
+    assertThat(exchange.getStatus("a1").getReady()).isFalse();
+
+    transport.silenceDuration = Duration.ZERO;
+
+    assertThat(exchange.getStatus("a1").getReady()).isFalse();
+  }
+
   private static final class LoopbackTransport implements PeerTransport {
+    Duration silenceDuration = Duration.ZERO;
     private Handler handler;
 
     @Override
@@ -51,7 +65,7 @@ class NodeStatusExchangeTest {
 
     @Override
     public Duration getSilenceDuration(String nodeName) {
-      return Duration.ZERO;
+      return silenceDuration;
     }
   }
 }

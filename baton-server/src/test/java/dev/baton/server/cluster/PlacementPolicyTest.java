@@ -242,6 +242,19 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void countsNoFailureOfPeerWhileItHasNoMajorityItself() {
+    cluster.listServers().forEach(server -> server.status.setReady(false));
+    cluster.runForSeconds(3);
+    cluster.listServers().forEach(server -> server.status.setReady(true));
+    cluster.runForSeconds(10);
+
+    failForSeconds("c1", 3);
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.listLeaderCounts()).containsOnly(8);
+  }
+
+  @Test
   void sharesTakeoverWithFlappingSurvivor() {
     failForSeconds("b1", 5);
     cluster.runForSeconds(1);

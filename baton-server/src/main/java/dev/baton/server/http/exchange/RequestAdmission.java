@@ -11,7 +11,8 @@ import io.vertx.ext.web.RoutingContext;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the {@link AdmissionController} about a request, from its head alone. */
-public record RequestAdmission(AdmissionController controller, ClusterMonitor monitor, int shardCount) {
+public record RequestAdmission(
+    AdmissionController controller, ClusterMonitor monitor, int shardCount) {
   /** Returns the shard of a start or a signal, and 0 for other requests. */
   int findShard(WorkClass workClass, RoutingContext context) {
     return isTaskInput(workClass)
