@@ -23,6 +23,10 @@
       <artifactId>baton-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.cronutils</groupId>
+      <artifactId>cron-utils</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.baton</groupId>
       <artifactId>baton-test-support</artifactId>
       <scope>test</scope>

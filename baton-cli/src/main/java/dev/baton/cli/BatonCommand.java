@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import dev.baton.cli.client.ClusterCommand;
 import dev.baton.cli.client.EffectCommand;
 import dev.baton.cli.client.ProviderCommand;
+import dev.baton.cli.client.ScheduleCommand;
 import dev.baton.cli.client.TaskCommand;
 import dev.baton.cli.harness.DemoCommand;
 import dev.baton.cli.harness.DevCommand;
@@ -39,12 +40,13 @@ public final class BatonCommand {
           ServerCommand.class,
           WorkerCommand.class,
           TaskCommand.class,
+          ScheduleCommand.class,
           EffectCommand.class,
           ProviderCommand.class,
           ClusterCommand.class,
           CreateAotCacheCommand.class);
   private static final ImmutableList<String> CLIENT_COMMAND_NAMES =
-      ImmutableList.of("task", "effect", "provider", "cluster");
+      ImmutableList.of("task", "schedule", "effect", "provider", "cluster");
 
   private BatonCommand() {}
 

@@ -170,6 +170,23 @@ class ClientCommandsTest {
   }
 
   @Test
+  void savesListsAndDeletesSchedules() {
+    addReply(201, "{}");
+    addReply(200, "{'schedules':[{'id':'fees','interval':'5m'}],'next_page_token':null}");
+    addReply(404, "{'code':'SCHEDULE_NOT_FOUND','detail':'cause'}");
+
+    assertThat(runClient("schedule put fees --type report --interval 5m --overlap allow").output())
+        .isEqualTo("Saved schedule fees\n");
+    assertThat(runClient("schedule list").output()).contains("NEXT_DUE_AT", "fees", "5m");
+    assertThat(runClient("schedule delete other").exitCode()).isEqualTo(3);
+
+    assertThat(requests.getFirst())
+        .startsWith("PUT /v1/schedules/fees ")
+        .contains("\"interval\":\"5m\"", "\"overlap\":\"allow\"");
+    assertThat(requests.getLast()).startsWith("DELETE /v1/schedules/other");
+  }
+
+  @Test
   void refusesAnIdThatTheLocaleCouldNotDecode() {
     assertThat(runClient("task start trip-\uFFFD").errors()).contains("LC_ALL");
     assertThat(requests).isEmpty();

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,6 +32,20 @@ public final class Durations {
       totalMillis += new BigDecimal(term.group(1)).multiply(unitMillis).longValue();
     }
     return Duration.ofMillis(totalMillis);
+  }
+
+  /** Returns a text such as {@code 1h30m}, without the part below a millisecond. */
+  public static String formatDuration(Duration duration) {
+    var text = new StringBuilder();
+    long remainingMillis = duration.toMillis();
+    for (String symbol : List.of("d", "h", "m", "s", "ms")) {
+      long unitMillis = getUnit(symbol).toMillis();
+      if (remainingMillis / unitMillis != 0) {
+        text.append(remainingMillis / unitMillis).append(symbol);
+      }
+      remainingMillis %= unitMillis;
+    }
+    return text.isEmpty() ? "0ms" : text.toString();
   }
 
   private static Duration getUnit(String symbol) {

@@ -10,11 +10,14 @@ public final class TaskHash {
   private TaskHash() {}
 
   public static int computeSlot(String taskId) {
-    return Hashing.murmur3_32_fixed().hashString(taskId, UTF_8).asInt();
+    return Hashing.murmur3_32_fixed().hashString(RunIds.parseTaskId(taskId), UTF_8).asInt();
   }
 
   /** {@code taskId} is in UTF-8. */
   public static int computeSlot(Slice taskId) {
+    if (RunIds.mayBeRunId(taskId)) {
+      return computeSlot(taskId.decodeText());
+    }
     return Hashing.murmur3_32_fixed()
         .hashBytes(taskId.getArray(), taskId.getOffset(), taskId.getLength())
         .asInt();

@@ -2,11 +2,14 @@ package dev.baton.sdk;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.protocol.Durations;
 import dev.baton.protocol.PathTemplate;
+import dev.baton.protocol.ScheduleTiming;
 import dev.baton.protocol.TraceParents;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
@@ -15,10 +18,13 @@ import io.opentelemetry.api.trace.Span;
 import java.net.HttpURLConnection;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +37,11 @@ public final class BatonClient implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(BatonClient.class);
 
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+  private record ScheduleListing(
+      List<ScheduleStatus> schedules,
+      @JsonProperty("next_page_token") @Nullable String nextPageToken,
+      boolean incomplete) {}
 
   private final FailoverHttpClient httpClient;
 
@@ -68,18 +79,8 @@ public final class BatonClient implements AutoCloseable {
   /** As {@code startTask}. The task is saved whichever status is returned. */
   public LabelStatus startTaskAndCheckLabels(
       String taskId, String type, Object input, StartOptions options) throws InterruptedException {
-    Map<String, Object> body = new LinkedHashMap<>();
-    body.put("type", type);
-    ByteString inputJson = Payloads.encodeInput(type, input);
-    JsonCodec.PAYLOAD.readTree(inputJson); // Throws unless a JsonPayload is exactly one value.
-    body.put("input", new RawValue(inputJson.toStringUtf8()));
-    body.put("labels", options.labels());
-    if (options.timeout() != null) {
-      body.put("timeout", formatDuration(options.timeout()));
-    }
-    if (options.typeVersion() != 0) {
-      body.put("type_version", options.typeVersion());
-    }
+    Map<String, Object> body = createStartBody(type, input, options);
+
     String traceParent =
         requireNonNullElse(options.traceParent(), TraceParents.formatHeader(Span.current()));
     HttpResponse<byte[]> reply =
@@ -186,12 +187,12 @@ public final class BatonClient implements AutoCloseable {
   }
 
   public TaskStatus getStatus(String taskId) throws InterruptedException {
-    return fetchStatus(createTaskPath(taskId));
+    return fetchDocument(createTaskPath(taskId), TaskStatus.class);
   }
 
   /** Omits the task's result and the steps' bodies, which dominate the cost of a large status. */
   public TaskStatus getStatusWithoutPayloads(String taskId) throws InterruptedException {
-    return fetchStatus(createTaskPath(taskId) + "?include_payloads=false");
+    return fetchDocument(createTaskPath(taskId) + "?include_payloads=false", TaskStatus.class);
   }
 
   /**
@@ -214,14 +215,90 @@ public final class BatonClient implements AutoCloseable {
     };
   }
 
+  /** Creates or replaces a schedule. Its tasks have the label {@code schedule=scheduleId}. */
+  public void putSchedule(String scheduleId, Schedule schedule, String type, Object input)
+      throws InterruptedException {
+    putSchedule(scheduleId, schedule, type, input, StartOptions.DEFAULT);
+  }
+
+  /** Each task gets the labels, timeout and type version of {@code options}. */
+  public void putSchedule(
+      String scheduleId, Schedule schedule, String type, Object input, StartOptions options)
+      throws InterruptedException {
+    Map<String, Object> body = createStartBody(type, input, options);
+    ScheduleTiming timing = schedule.getTiming();
+    if (timing.getInterval().isEmpty()) {
+      body.put("cron", timing.getCron());
+      body.put("time_zone", timing.getTimeZone());
+    } else {
+      body.put("interval", timing.getInterval());
+    }
+    body.put("overlap", schedule.allowsOverlap() ? "allow" : "skip");
+    httpClient.sendRequest(
+        "PUT", createSchedulePath(scheduleId), JsonCodec.ENVELOPE.writeValue(body));
+  }
+
+  public ScheduleStatus getSchedule(String scheduleId) throws InterruptedException {
+    return fetchDocument(
+        createSchedulePath(scheduleId) + "?include_payloads=false", ScheduleStatus.class);
+  }
+
+  /** Returns all schedules, in the order of their IDs. */
+  public List<ScheduleStatus> listSchedules() throws InterruptedException {
+    List<ScheduleStatus> schedules = new ArrayList<>();
+    for (String pageToken = ""; pageToken != null; ) {
+      ScheduleListing page =
+          fetchDocument(
+              "/v1/schedules?page_size=5000&page_token=" + pageToken, ScheduleListing.class);
+      if (page.incomplete()) {
+        throw new BatonException(
+            BatonException.UNAVAILABLE, "A shard did not list its schedules", null);
+      }
+      schedules.addAll(page.schedules());
+      pageToken = page.nextPageToken();
+    }
+    schedules.sort(Comparator.comparing(ScheduleStatus::id));
+    return schedules;
+  }
+
+  /**
+   * The tasks that the schedule has started continue.
+   *
+   * @throws BatonException with the code {@code SCHEDULE_NOT_FOUND} if there is no such schedule
+   */
+  public void deleteSchedule(String scheduleId) throws InterruptedException {
+    httpClient.sendRequest("DELETE", createSchedulePath(scheduleId), ByteString.EMPTY);
+  }
+
   @Override
   public void close() {
     httpClient.close();
   }
 
-  private TaskStatus fetchStatus(String path) throws InterruptedException {
+  private static Map<String, Object> createStartBody(
+      String type, Object input, StartOptions options) {
+    Map<String, Object> body = new LinkedHashMap<>();
+    body.put("type", type);
+    ByteString inputJson = Payloads.encodeInput(type, input);
+    JsonCodec.PAYLOAD.readTree(inputJson); // Throws unless a JsonPayload is exactly one value.
+    body.put("input", new RawValue(inputJson.toStringUtf8()));
+    body.put("labels", options.labels());
+    if (options.timeout() != null) {
+      body.put("timeout", Durations.formatDuration(options.timeout()));
+    }
+    if (options.typeVersion() != 0) {
+      body.put("type_version", options.typeVersion());
+    }
+    return body;
+  }
+
+  private <T> T fetchDocument(String path, Class<T> type) throws InterruptedException {
     byte[] body = httpClient.sendRequest("GET", path, ByteString.EMPTY).body();
-    return JsonCodec.ENVELOPE.readValue(UnsafeByteOperations.unsafeWrap(body), TaskStatus.class);
+    return JsonCodec.ENVELOPE.readValue(UnsafeByteOperations.unsafeWrap(body), type);
+  }
+
+  private static String createSchedulePath(String scheduleId) {
+    return PathTemplate.expandPath("/v1/schedules/{id}", List.of(scheduleId));
   }
 
   /** The start is saved, so an unreadable reply is not an error. */
@@ -239,12 +316,6 @@ public final class BatonClient implements AutoCloseable {
       return LabelStatus.UNKNOWN;
     }
     return labelsSaved.booleanValue() ? LabelStatus.SAVED : LabelStatus.NOT_SAVED;
-  }
-
-  /** A number in a duration has at most ten digits, which is 115 days in milliseconds. */
-  private static String formatDuration(Duration duration) {
-    long dayCount = duration.toDays();
-    return (dayCount == 0 ? "" : dayCount + "d") + duration.minusDays(dayCount).toMillis() + "ms";
   }
 
   private static String createTaskPath(String taskId) {

@@ -238,6 +238,17 @@ public interface TaskContext {
     return awaitAny(List.of(futures));
   }
 
+  /**
+   * Completes this run, and runs the task's code again with {@code input} and an empty history, so
+   * that a loop never reaches the limit of steps. It does not return. The task keeps its ID,
+   * labels, timeout, and the signals and updates that the code has not read. The run first waits
+   * for its open calls and children, which are then never compensated.
+   *
+   * @throws IllegalStateException in a child task or a compensation function
+   */
+  @SuppressWarnings("TypeParameterUnusedInFormals") // It never returns, and so fits any result.
+  <T> T continueAsNewRun(@Nullable Object input);
+
   /** Reads and records the worker's clock. */
   Instant getCurrentTime();
 

@@ -131,7 +131,7 @@ class BatonClientTest extends ServerFixture {
     assertThat(requests)
         .singleElement()
         .asString()
-        .endsWith("\"labels\":{\"tier\":\"gold\"},\"timeout\":\"3000ms\",\"type_version\":2}");
+        .endsWith("\"labels\":{\"tier\":\"gold\"},\"timeout\":\"3s\",\"type_version\":2}");
   }
 
   @ParameterizedTest

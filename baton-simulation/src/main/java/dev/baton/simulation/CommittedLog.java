@@ -48,6 +48,8 @@ final class CommittedLog {
   private final Set<Map.Entry<StepId, Integer>> resentAttempts = new HashSet<>();
   private final SetMultimap<String, Integer> lossSequencesByTaskId = HashMultimap.create();
   final ChildChecker children = new ChildChecker(this);
+  private long firstDueMillis;
+  private long maxCalendarMillis;
   private final StateMachine stateMachine =
       new StateMachine(
           Cluster.NAME,
@@ -144,12 +146,23 @@ final class CommittedLog {
           term);
     } else if (command.hasDeletePayloads()) {
       deletedTaskIds.add(command.getDeletePayloads().getTaskId());
+    } else if (command.hasPutSchedule()) {
+      firstDueMillis = command.getPutSchedule().getSchedule().getNextDue().getTimeMillis();
     } else if (command.hasResendEffect()) {
       checkResend(command.getResendEffect());
     } else if (command.getRecordDataLoss().getAccepted()) {
       // The operator ends every suspected loss by confirming the disks.
       recordSurvivors(command.getRecordDataLoss());
     }
+  }
+
+  long getMaxCalendarMillis() {
+    return maxCalendarMillis;
+  }
+
+  /** Returns that of the only schedule. */
+  long getFirstDueMillis() {
+    return firstDueMillis;
   }
 
   private void checkResend(ResendEffect resend) {
@@ -192,6 +205,7 @@ final class CommittedLog {
       unappliedCommands.addAll(payload.entry.getCommandsList());
       saveTaskBeforeDeletion();
       stateMachine.applyEntry(entry.index(), entry.term(), payload.entry);
+      maxCalendarMillis = Math.max(maxCalendarMillis, state.getCalendarMillis());
       state.saveChanges();
     }
   }

@@ -48,6 +48,17 @@ enum Invariant {
 
   /** A task's signal is saved once if its step succeeds, else never, and after its earlier ones. */
   ORDERED_TASK_SIGNALS,
+  /** Every answer to one update is the same, and is committed. */
+  STABLE_UPDATE_REPLY,
+
+  /** An update reaches the task's code at most once, and none is dropped by a new run. */
+  SINGLE_UPDATE_DELIVERY,
+
+  /** Each due time starts one task, unless an overlap or an accepted data loss skips it. */
+  ONE_TASK_PER_DUE_TIME,
+
+  /** A client that follows the stops of any replicas learns of its task's end, or of its answer. */
+  WAIT_WAKEUP,
 
   /** Only a failed compensation is skipped, and no attempt of it follows. */
   SAFE_SKIP,

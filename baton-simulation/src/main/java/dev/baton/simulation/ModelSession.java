@@ -4,8 +4,10 @@ import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.DiscardedSteps;
@@ -43,6 +45,7 @@ final class ModelSession implements WorkerSession {
 
   private final Map<ExecutionId, Execution> executions = new HashMap<>();
   private final Multiset<ExecutionId> outstandingLoads = HashMultiset.create();
+  private final SetMultimap<ExecutionId, Integer> loopStepIndexes = HashMultimap.create();
   private final Cluster cluster;
   private final ModelWorker worker;
   private final ServerProcess server;
@@ -115,6 +118,10 @@ final class ModelSession implements WorkerSession {
     if (!Messages.isSample(id) && !worker.tryFollowExecution(id)) {
       return;
     }
+    if (LoopProgram.runsTask(id.getTaskId())) {
+      requestHistory(id);
+      return;
+    }
     Execution execution = executions.get(id);
     if (execution == null) {
       execution = new Execution(id);
@@ -165,6 +172,10 @@ final class ModelSession implements WorkerSession {
     if (history.getEventsCount() == 0) {
       return;
     }
+    if (LoopProgram.runsTask(history.getExecution().getTaskId())) {
+      runLoopProgram(history);
+      return;
+    }
     Execution execution = executions.computeIfAbsent(history.getExecution(), Execution::new);
     if (Messages.isSample(history.getExecution())) {
       // A sample runs like any execution, so the server must ignore the updates that it sends.
@@ -199,6 +210,16 @@ final class ModelSession implements WorkerSession {
     }
     execution.isLoaded = true;
     execution.runUntilBlocked();
+  }
+
+  private void runLoopProgram(TaskHistory history) {
+    ExecutionId id = history.getExecution();
+    TaskUpdate.Builder update =
+        LoopProgram.computeUpdate(id.getTaskId(), Messages.parseEvents(history));
+    if (update != null && loopStepIndexes.put(id, update.getFirstStepIndex())) {
+      WorkerMessage message = WorkerMessage.newBuilder().setUpdate(update.setExecution(id)).build();
+      toServer.send(() -> server.shard.handleWorkerMessage(this, message));
+    }
   }
 
   private final class Execution {

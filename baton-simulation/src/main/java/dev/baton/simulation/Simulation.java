@@ -55,6 +55,8 @@ public final class Simulation {
       int adoptionCount,
       int requeuedSignalCount,
       int compensatedChildCount,
+      long earlierRunCount,
+      long scheduledTaskCount,
       long expiredHistoryCount,
       long maxClockErrorMillis,
       long stateDigest) {}
@@ -63,12 +65,20 @@ public final class Simulation {
   private final Scheduler scheduler;
   private final Clients clients;
   private final Operator operator;
+  private final RepeatedCommands commands;
+  private final StopWaiter waiter;
+  private final UpdateClients updates;
+  private final ScheduleClient schedule;
 
   private Simulation(long seed) {
     cluster = new Cluster(seed, seed < 0 ? Mode.MOVING_REPLICAS : Mode.FIXED_REPLICAS);
     scheduler = cluster.scheduler;
     clients = new Clients(cluster);
     operator = new Operator(cluster);
+    commands = new RepeatedCommands(cluster);
+    waiter = new StopWaiter(cluster);
+    updates = new UpdateClients(cluster, commands, waiter);
+    schedule = new ScheduleClient(cluster, commands);
   }
 
   /** Throws an exception that names the seed if an invariant is violated. */
@@ -137,6 +147,9 @@ public final class Simulation {
   private Summary runPhases() {
     cluster.startProcesses();
     runFaultPhase();
+    updates.stopTask();
+    waitUntil(schedule::hasCaughtUp, operator::resumeWork);
+    long scheduledTaskCount = schedule.checkAndDeleteSchedule();
     ShardState state = cluster.committedLog.getState();
     waitUntil(
         () ->
@@ -148,7 +161,8 @@ public final class Simulation {
                             hasEnded(task)
                                 || hasUnresolvedEffect(task)
                                 || waitsForAnotherTask(task))
-                && clients.isIdle(),
+                && clients.isIdle()
+                && commands.isIdle(),
         operator::resumeWork);
     waitUntil(
         () ->
@@ -166,6 +180,11 @@ public final class Simulation {
       cluster.committedLog.children.checkHistory(taskId);
       FinalStateChecker.checkLabels(cluster.committedLog, taskId);
     }
+    updates.checkAnswers();
+    waitUntil(waiter::hasFollowedTheLog, () -> {});
+    waiter.checkAllWaitsHaveEnded();
+    waitUntil(this::areReplicasCurrent, () -> {});
+    long earlierRunCount = updates.countEarlierRuns();
     long resetCount = countEvents(HistoryEvent::hasStepsDiscarded);
     long conditionalCancellationCount =
         countEvents(event -> event.getCancelRequested().hasAttribution());
@@ -188,6 +207,8 @@ public final class Simulation {
         cluster.adoptionCount,
         cluster.requeuedSignalCount,
         cluster.committedLog.children.getCompensatedChildCount(),
+        earlierRunCount,
+        scheduledTaskCount,
         clients.getTaskIds().stream()
             .filter(taskId -> state.getTasks().findRetainedTask(taskId) == null)
             .filter(taskId -> !cluster.committedLog.isDeleted(taskId))
@@ -218,6 +239,9 @@ public final class Simulation {
       scheduleWithinStep(0.3, operator::resumeWork);
       scheduleWithinStep(1, clients::readStatus);
       clients.followNewChildren();
+      scheduleWithinStep(0.3, updates::sendUpdate);
+      scheduleWithinStep(0.1, () -> waiter.addTaskWait(drawTaskId()));
+      schedule.createScheduleOnce();
       if (cluster.mode == Mode.MOVING_REPLICAS) {
         scheduleWithinStep(0.1, cluster::startMove);
       }

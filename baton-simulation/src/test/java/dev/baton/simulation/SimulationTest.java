@@ -30,6 +30,10 @@ class SimulationTest {
     assertThat(summaries.stream().mapToLong(Simulation.Summary::repeatedLocalAttemptCount).sum())
         .isGreaterThan(SEED_COUNT);
     assertThat(summaries.stream().mapToLong(Simulation.Summary::adoptionCount).sum()).isPositive();
+    assertThat(summaries.stream().mapToLong(Simulation.Summary::earlierRunCount).sum())
+        .isGreaterThan(SEED_COUNT);
+    assertThat(summaries.stream().mapToLong(Simulation.Summary::scheduledTaskCount).sum())
+        .isGreaterThan(5 * SEED_COUNT);
     assertThat(summaries.stream().mapToLong(Simulation.Summary::requeuedSignalCount).sum())
         .isPositive();
     assertThat(summaries.stream().mapToInt(Simulation.Summary::compensatedChildCount).sum())

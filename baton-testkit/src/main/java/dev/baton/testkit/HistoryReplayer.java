@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.RunIds;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskHistory;
@@ -55,7 +56,8 @@ public final class HistoryReplayer {
         InstantSource.fixed(
             Instant.ofEpochMilli(snapshot.getEventsList().getLast().getTimeMillis()));
     // Without an epoch the execution is a sample, which runs no local step.
-    var execution = ExecutionId.newBuilder().setTaskId(snapshot.getSummary().getTaskId());
+    var execution =
+        ExecutionId.newBuilder().setTaskId(RunIds.parseTaskId(snapshot.getSummary().getTaskId()));
     try (var worker = new InProcessWorker("replayer", registry, clock)) {
       worker.sendMessage(
           ServerMessage.newBuilder()

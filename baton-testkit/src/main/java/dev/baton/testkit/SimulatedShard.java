@@ -12,6 +12,7 @@ import dev.baton.core.port.ShardSettings;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.DueTime;
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.Query;
@@ -197,6 +198,13 @@ final class SimulatedShard implements AutoCloseable {
         lastActivityMillis = clock.getElapsedMillis();
       }
       scheduleTick(command.getStartTask().getSpecification().getTimeoutMillis());
+      for (DueTime due :
+          List.of(
+              command.getPutSchedule().getSchedule().getNextDue(),
+              command.getStartTask().getScheduleAdvance().getNextDue(),
+              command.getSkipDueTime().getNextDue())) {
+        scheduleTick(due.getTimeMillis() - clock.millis());
+      }
       for (Command message : command.getDeliverMessages().getCommandsList()) {
         scheduleTick(message.getStartTask().getSpecification().getTimeoutMillis());
       }

@@ -2,18 +2,26 @@ package dev.baton.testkit;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import dev.baton.core.schedule.Schedules;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.DeleteSchedule;
+import dev.baton.protocol.ListTasks;
+import dev.baton.protocol.Query;
 import dev.baton.protocol.StartTask;
+import dev.baton.protocol.TaskPage;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.protocol.plan.Plan;
 import dev.baton.protocol.plan.PlanParser;
+import dev.baton.sdk.Schedule;
 import dev.baton.sdk.StartOptions;
 import dev.baton.sdk.TaskDefinition;
 import dev.baton.sdk.runtime.Payloads;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /**
@@ -69,6 +77,48 @@ public final class TaskTestEnvironment implements AutoCloseable {
 
   @CanIgnoreReturnValue
   public TestTask startTask(String taskId, String type, Object input, StartOptions options) {
+    shard.executeCommand(
+        Command.newBuilder().setStartTask(buildStart(taskId, type, input, options)));
+    return new TestTask(shard, taskId);
+  }
+
+  /** Creates or replaces a schedule, whose tasks start while time advances. */
+  public void putSchedule(String scheduleId, Schedule schedule, String type, Object input) {
+    putSchedule(scheduleId, schedule, type, input, StartOptions.DEFAULT);
+  }
+
+  public void putSchedule(
+      String scheduleId, Schedule schedule, String type, Object input, StartOptions options) {
+    shard.executeCommand(
+        Command.newBuilder()
+            .setPutSchedule(
+                Schedules.buildDefinition(
+                    buildStart(scheduleId, type, input, options),
+                    schedule.getTiming(),
+                    schedule.allowsOverlap())));
+  }
+
+  public void deleteSchedule(String scheduleId) {
+    shard.executeCommand(
+        Command.newBuilder()
+            .setDeleteSchedule(DeleteSchedule.newBuilder().setScheduleId(scheduleId)));
+  }
+
+  /** Returns the tasks that the schedule has started, in the order of their due times. */
+  public List<TestTask> listScheduledTasks(String scheduleId) {
+    ListTasks.Builder listing = ListTasks.newBuilder().setLimit(Integer.MAX_VALUE);
+    listing.getFilterBuilder().putLabels(Schedules.LABEL_KEY, scheduleId);
+    Set<String> taskIds = new TreeSet<>();
+    do {
+      TaskPage page = shard.executeQuery(Query.newBuilder().setListTasks(listing)).getTasks();
+      page.getTasksList().forEach(task -> taskIds.add(task.getTaskId()));
+      listing.setAfter(page.getNextCursor());
+    } while (!listing.getAfter().isEmpty());
+    return taskIds.stream().map(taskId -> new TestTask(shard, taskId)).toList();
+  }
+
+  private static StartTask buildStart(
+      String taskId, String type, Object input, StartOptions options) {
     TaskSpecification.Builder specification =
         TaskSpecification.newBuilder().setType(type).setInput(Payloads.encodeInput(type, input));
     // The shard only compares digests, so the value itself can serve as one.
@@ -78,14 +128,11 @@ public final class TaskTestEnvironment implements AutoCloseable {
     if (options.timeout() != null) {
       specification.setTimeoutMillis(options.timeout().toMillis());
     }
-    shard.executeCommand(
-        Command.newBuilder()
-            .setStartTask(
-                StartTask.newBuilder()
-                    .setTaskId(taskId)
-                    .setSpecification(specification)
-                    .setDigest(digest)));
-    return new TestTask(shard, taskId);
+    return StartTask.newBuilder()
+        .setTaskId(taskId)
+        .setSpecification(specification)
+        .setDigest(digest)
+        .build();
   }
 
   public Instant getCurrentTime() {

@@ -231,6 +231,11 @@ public final class TestTask {
     return Payloads.decodeValue(getLastStateChange().getResult(), resultType);
   }
 
+  /** Returns 1 until the task has continued as a new run. Steps are those of the current run. */
+  public long getRunNumber() {
+    return shard.getTask(taskId).getSummary().getEarlierRunCount() + 1;
+  }
+
   public TaskState getState() {
     return shard.getTask(taskId).getSummary().getState();
   }

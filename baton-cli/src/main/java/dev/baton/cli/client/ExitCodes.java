@@ -18,7 +18,8 @@ public final class ExitCodes {
   /** Returns the exit code for the {@code code} of a problem document. */
   public static int convertErrorCode(String code) {
     return switch (code) {
-      case "TASK_NOT_FOUND", "EFFECT_NOT_FOUND", "PROVIDER_NOT_FOUND" -> NOT_FOUND;
+      case "TASK_NOT_FOUND", "EFFECT_NOT_FOUND", "PROVIDER_NOT_FOUND", "SCHEDULE_NOT_FOUND" ->
+          NOT_FOUND;
       case "TASK_ID_CONFLICT",
           "SIGNAL_CONFLICT",
           "UPDATE_CONFLICT",

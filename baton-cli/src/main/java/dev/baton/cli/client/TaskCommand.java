@@ -38,6 +38,8 @@ public final class TaskCommand {
           "owner_epoch",
           "started_at",
           "finished_at",
+          "run",
+          "previous_run_id",
           "result");
   private static final List<String> STEP_COLUMNS =
       List.of(

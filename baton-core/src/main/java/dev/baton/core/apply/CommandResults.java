@@ -3,6 +3,7 @@ package dev.baton.core.apply;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_SCHEDULE_NOT_FOUND;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_STALE_COMMAND;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_NOT_FOUND;
 
@@ -39,6 +40,11 @@ public final class CommandResults {
         RESULT_CODE_TASK_NOT_FOUND,
         "There is no task with id=%s, or its retention has passed.",
         taskId);
+  }
+
+  public static CommandResult rejectUnknownSchedule(String scheduleId) {
+    return buildRejection(
+        RESULT_CODE_SCHEDULE_NOT_FOUND, "There is no schedule with id=%s.", scheduleId);
   }
 
   static CommandResult rejectTaskState(String action, Task task) {

@@ -42,7 +42,7 @@ final class DataLossApplier {
         state
             .getTasks()
             .streamLiveTasks()
-            .mapToLong(Task::getInstance)
+            .mapToLong(Task::getFirstInstance)
             .min()
             .orElse(Long.MAX_VALUE);
     List<DataLoss> earlierLosses =
@@ -55,6 +55,7 @@ final class DataLossApplier {
         .addAllDataLosses(earlierLosses)
         .addDataLosses(loss)
         .setLastEpoch(record.getLastEpoch() + SKIPPED_EPOCH_COUNT);
+    skipLostDueTimes(loss.getAccepted());
     updateOpenEffects();
     return CommandResults.OK;
   }
@@ -69,6 +70,7 @@ final class DataLossApplier {
             .map(loss -> loss.toBuilder().setAccepted(true).build())
             .toList();
     state.editRecord().clearDataLosses().addAllDataLosses(losses);
+    skipLostDueTimes(decision.getAccepted());
     updateOpenEffects();
     return CommandResults.OK;
   }
@@ -142,6 +144,12 @@ final class DataLossApplier {
     }
     record.addUncertainAttempts(DataLosses.LOST_ATTEMPT);
     return true;
+  }
+
+  private void skipLostDueTimes(boolean isAccepted) {
+    if (isAccepted && !state.isBeforeFormat7()) {
+      state.editRecord().setLossAcceptedAtMillis(state.getCalendarMillis());
+    }
   }
 
   private void updateOpenEffects() {

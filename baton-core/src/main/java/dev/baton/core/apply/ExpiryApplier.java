@@ -87,7 +87,8 @@ final class ExpiryApplier {
     if (!task.isFinished()) {
       return CommandResults.rejectTaskState("delete the payloads of", task);
     }
-    if (!task.getOpenSteps().isEmpty() || hasConflict(task)) {
+    List<Task> runs = listRetainedRuns(task);
+    if (!task.getOpenSteps().isEmpty() || runs.stream().anyMatch(ExpiryApplier::hasConflict)) {
       return CommandResults.buildRejection(
           RESULT_CODE_INVALID_TASK_STATE,
           "Cannot delete the payloads of the task with id=%s while it has an open or conflicted effect.",
@@ -107,11 +108,24 @@ final class ExpiryApplier {
           .editMessage(TaskProgress.Builder::clearDeclaredNotAppliedAtMillis);
       state.getTasks().finishCommand(state.getTimeMillis());
     }
-    removeHistory(task);
-    state.getTasks().expireTask(task);
-    transaction.putValue(
-        Keyspace.INDEX, StateKeys.encodeDeletionKey(task.getInstance()), new byte[0]);
+    for (Task run : runs) {
+      removeHistory(run);
+      state.getTasks().expireTask(run);
+      transaction.putValue(
+          Keyspace.INDEX, StateKeys.encodeDeletionKey(run.getInstance()), new byte[0]);
+    }
     return CommandResults.OK;
+  }
+
+  /** Returns {@code task} and its earlier runs. */
+  private List<Task> listRetainedRuns(Task task) {
+    List<Task> runs = new ArrayList<>();
+    for (Task run = task; run != null; ) {
+      runs.add(run);
+      String runId = run.findPreviousRunId();
+      run = runId == null ? null : state.getTasks().findRetainedTask(runId);
+    }
+    return runs;
   }
 
   /** Returns the number of records that it has removed from the queues. */
@@ -247,7 +261,7 @@ final class ExpiryApplier {
       if (!state.isFormat3() && mayBeContradicted(key)) {
         keepsOutcomes = true;
       } else {
-        transaction.deleteValue(Keyspace.INDEX, key);
+        state.getAttachments().expireValue(task, key);
       }
     }
     return keepsOutcomes;

@@ -31,6 +31,7 @@ import dev.baton.protocol.ReportAttempt;
 import dev.baton.protocol.ReportStatusQuery;
 import dev.baton.protocol.ResendEffect;
 import dev.baton.protocol.ResolveEffect;
+import dev.baton.protocol.RunIds;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
@@ -361,6 +362,12 @@ final class OutcomeApplier {
   /** Returns null if the step's task has expired. */
   private @Nullable Task findTask(StepId stepId) {
     Task task = state.getTasks().findTask(stepId.getTaskId());
+    if (task != null
+        && task.getInstance() > stepId.getInstance()
+        && task.findPreviousRunId() != null) {
+      task =
+          state.getTasks().findTask(RunIds.formatRunId(stepId.getTaskId(), stepId.getInstance()));
+    }
     return task != null && task.getInstance() == stepId.getInstance() ? task : null;
   }
 

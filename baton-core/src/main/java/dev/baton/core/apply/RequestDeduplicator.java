@@ -12,6 +12,7 @@ import dev.baton.protocol.TaskProgress;
 import dev.baton.protocol.wire.Slice;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -22,11 +23,16 @@ record RequestDeduplicator(ShardState state) {
   /** For a task's retries, its other commands, an effect's acknowledgements, a shard's pauses. */
   private static final int MAX_REQUEST_ID_COUNT = 16;
 
+  private static final int MAX_SCHEDULE_REQUEST_ID_COUNT = 256;
+
   CommandResult applyOnce(Command command, Function<Command, CommandResult> applier) {
     long requestId = command.getRequestId();
     String taskId = findTaskId(command);
     if (requestId == 0 || state.isFormat3()) {
       return applier.apply(command);
+    }
+    if (command.hasPutSchedule() || command.hasDeleteSchedule()) {
+      return applyScheduleChangeOnce(command, applier);
     }
     if (taskId == null) {
       return command.hasSetProviderPaused()
@@ -75,6 +81,25 @@ record RequestDeduplicator(ShardState state) {
     List<Long> requestIds = prependId(command.getRequestId(), record.getRecentRequestIdsList());
     record.clearRecentRequestIds().addAllRecentRequestIds(requestIds);
     return applier.apply(command);
+  }
+
+  /** A late repeat would undo a later change. A refused request stays refused. */
+  private CommandResult applyScheduleChangeOnce(
+      Command command, Function<Command, CommandResult> applier) {
+    ShardRecord.Builder record = state.editRecord();
+    List<Long> requestIds = new ArrayList<>(record.getRecentScheduleRequestIdsList());
+    if (requestIds.contains(command.getRequestId())) {
+      return CommandResults.DUPLICATE;
+    }
+    CommandResult result = applier.apply(command);
+    if (CommandResults.isOk(result) || result.equals(CommandResults.DUPLICATE)) {
+      requestIds.add(command.getRequestId());
+      int firstIndex = Math.max(0, requestIds.size() - MAX_SCHEDULE_REQUEST_ID_COUNT);
+      record
+          .clearRecentScheduleRequestIds()
+          .addAllRecentScheduleRequestIds(requestIds.subList(firstIndex, requestIds.size()));
+    }
+    return result;
   }
 
   static List<Long> prependId(long requestId, List<Long> earlierIds) {

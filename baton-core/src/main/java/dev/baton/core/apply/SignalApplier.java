@@ -202,7 +202,6 @@ final class SignalApplier {
     return value;
   }
 
-  /** A queued value counts toward the history's size, because it will become part of it. */
   private void queueSignal(Task task, QueuedSignal signal, ByteString value) {
     state
         .getTasks()
@@ -216,8 +215,13 @@ final class SignalApplier {
                 index--;
               }
               progress.addQueuedSignals(index, signal);
-            })
-        .addHistoryBytes(value.size());
+            });
+    saveValue(task, signal, value);
+  }
+
+  /** A queued value counts toward the history's size, because it will become part of it. */
+  void saveValue(Task task, QueuedSignal signal, ByteString value) {
+    state.getTasks().editProgress(task).addHistoryBytes(value.size());
     state
         .getAttachments()
         .putValue(

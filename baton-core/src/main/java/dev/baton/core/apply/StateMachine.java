@@ -8,6 +8,7 @@ import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.ShardRecord;
+import dev.baton.protocol.StartTask;
 import java.util.function.Function;
 
 /** Applies a shard's committed log entries to its state. */
@@ -23,6 +24,7 @@ public final class StateMachine {
   private final StepTransitions steps;
   private final OwnershipApplier ownership;
   private final ExpiryApplier expiry;
+  private final ScheduleApplier schedules;
   private final DataLossApplier losses;
   private final RequestDeduplicator requests;
   private final MessageApplier messages;
@@ -53,6 +55,7 @@ public final class StateMachine {
             losses,
             new LocalEffectApplier(state, observer, steps, outcomes, losses));
     expiry = new ExpiryApplier(state);
+    schedules = new ScheduleApplier(state, tasks);
     requests = new RequestDeduplicator(state);
     children = new ChildApplier(state, steps, tasks);
     messages = new MessageApplier(state, children, parsedCommandApplier);
@@ -110,6 +113,15 @@ public final class StateMachine {
     return requests.applyOnce(((CommandView.Parsed) command).command(), parsedCommandApplier);
   }
 
+  private CommandResult applyStart(StartTask start) {
+    if (start.hasScheduleAdvance()) {
+      return schedules.applyStart(start);
+    }
+    return start.getSpecification().hasParent()
+        ? children.applyStart(start)
+        : tasks.applyStart(start);
+  }
+
   private CommandResult applyParsedCommand(Command command) {
     return switch (command.getKindCase()) {
       case GRANT_PERMIT -> calls.applyPermit(command.getGrantPermit());
@@ -125,10 +137,10 @@ public final class StateMachine {
         yield losses.applyLoss(command.getRecordDataLoss());
       }
       case DECIDE_DATA_LOSS -> losses.applyDecision(command.getDecideDataLoss());
-      case START_TASK ->
-          command.getStartTask().getSpecification().hasParent()
-              ? children.applyStart(command.getStartTask())
-              : tasks.applyStart(command.getStartTask());
+      case START_TASK -> applyStart(command.getStartTask());
+      case SKIP_DUE_TIME -> schedules.applySkip(command.getSkipDueTime());
+      case PUT_SCHEDULE -> schedules.applyDefinition(command.getPutSchedule());
+      case DELETE_SCHEDULE -> schedules.applyDeletion(command.getDeleteSchedule());
       case SIGNAL_TASK ->
           command.getSignalTask().getIsUpdate()
               ? clientUpdates.applyRequest(command.getSignalTask())

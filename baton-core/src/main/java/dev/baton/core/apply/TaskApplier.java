@@ -229,7 +229,7 @@ final class TaskApplier {
     steps.invalidateExecution(task);
   }
 
-  private void changeState(Task task, StateChanged.Builder change) {
+  void changeState(Task task, StateChanged.Builder change) {
     changeState(task, change, Set.of());
   }
 

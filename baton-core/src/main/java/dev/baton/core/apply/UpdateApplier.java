@@ -54,6 +54,7 @@ final class UpdateApplier {
   private final CallApplier calls;
   private final DataLossApplier losses;
   private final LocalEffectApplier localEffects;
+  private final RunApplier runs;
   private final TaskMessenger messenger;
 
   UpdateApplier(
@@ -77,6 +78,7 @@ final class UpdateApplier {
     this.calls = calls;
     this.losses = losses;
     this.localEffects = localEffects;
+    runs = new RunApplier(state, observer, tasks, signals);
     messenger = new TaskMessenger(state, steps);
   }
 
@@ -130,6 +132,10 @@ final class UpdateApplier {
         state.isFormat3() ? Map.of() : signals.deliverQueuedSignals(task, update.steps);
     for (int index = 0; index < changes.getClosedUpdateNamesCount(); index++) {
       clientUpdates.closeName(task, changes.getClosedUpdateNames(index));
+    }
+    if (changes.getStateChange().getContinuesAsNewRun()) {
+      runs.continueTask(task, changes.getStateChange().getResult());
+      return CommandResults.OK;
     }
     if (changes.hasStateChange()) {
       tasks.applyReportedState(task, changes);

@@ -64,6 +64,10 @@ final class ShardClock {
         + Math.max(0, maxCalendarOffsetMillis - step.getRecord().getCalendarOffsetMillis());
   }
 
+  long getCalendarMillis() {
+    return getMillis() + calendarOffsetMillis;
+  }
+
   long getLastStampNanos() {
     return lastStampNanos;
   }

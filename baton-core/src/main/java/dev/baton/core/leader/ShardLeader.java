@@ -49,6 +49,7 @@ public final class ShardLeader implements ApplyObserver {
   private final InFlightValidator inFlightCalls;
   private final StartProposer starts;
   private final UpdateReplies updateReplies;
+  private final ScheduleRunner schedules;
   private final MessageSender messages;
   private final DeliveryProposer deliveries;
 
@@ -106,6 +107,7 @@ public final class ShardLeader implements ApplyObserver {
     inFlightCalls = new InFlightValidator(context, dispatcher, inheritedPermits);
     starts = new StartProposer(context);
     updateReplies = new UpdateReplies(context);
+    schedules = new ScheduleRunner(context, this::submitCommand);
     messages = new MessageSender(context);
     deliveries = new DeliveryProposer(context, assigner, dispatcher);
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
@@ -202,6 +204,8 @@ public final class ShardLeader implements ApplyObserver {
       callback.accept(refusal);
     } else if (command.hasStartTask()) {
       starts.submitStart(versioned, callback);
+    } else if (command.hasPutSchedule() || command.hasDeleteSchedule()) {
+      schedules.proposeChange(command, callback);
     } else if (command.getSignalTask().getIsUpdate()) {
       updateReplies.proposeUpdate(command, callback);
     } else if (command.hasResolveEffect()) {
@@ -235,6 +239,7 @@ public final class ShardLeader implements ApplyObserver {
         assigner.proposeTransfers();
         reconciliation.startDueActions();
         resumer.proposeRetries();
+        schedules.proposeDueTimes();
         prefetcher.announceTimers(context.clock().getMillis());
       }
       timers.proposeDueCommands(context.clock().getMillis());

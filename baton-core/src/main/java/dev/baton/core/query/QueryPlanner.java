@@ -36,6 +36,8 @@ public final class QueryPlanner {
         && !query.hasGetSummary()
         && !query.hasGetStops()
         && !query.hasGetUpdateReply()
+        && !query.hasGetSchedule()
+        && !query.hasListSchedules()
         && !listsUnresolvedEffects) {
       state.saveChanges();
     }
@@ -51,6 +53,8 @@ public final class QueryPlanner {
       case LIST_EFFECTS ->
           createStoreRead(new EffectListing(state, query.getListEffects())::readPage);
       case GET_UPDATE_REPLY -> UpdateReader.prepareRead(state, query.getGetUpdateReply());
+      case GET_SCHEDULE -> ScheduleReader.prepareRead(state, query.getGetSchedule());
+      case LIST_SCHEDULES -> wrapResult(ScheduleReader.readPage(state, query.getListSchedules()));
       case FIND_START -> TaskReader.prepareStartLookup(state, query.getFindStart());
       case GET_SUMMARY -> wrapResult(startResult().setSummary(buildSummary(state)).build());
       case GET_MEMBERSHIP -> createStoreRead(() -> readMembership(state.getStore()));

@@ -32,6 +32,8 @@ public final class AttachmentTable {
   /** Bounds each of the two lists, which are on the heap and in every save of the task. */
   private static final int MAX_LIST_BYTES = 160;
 
+  private static final byte[] RECEIPT_MARKER = {1};
+
   /** The relation of a signal to the saved one with the same name and ID. */
   public enum SignalMatch {
     ABSENT,
@@ -110,7 +112,8 @@ public final class AttachmentTable {
           ? SignalMatch.SAME_VALUE
           : SignalMatch.OTHER_VALUE;
     }
-    byte[] digest = findSuffixes(task) != null ? null : transaction.getIndexValue(key);
+    byte[] digest =
+        findSuffixes(task) != null ? null : prepareReceiptRead(task, key, this::readNow).get();
     if (digest == null) {
       return SignalMatch.ABSENT;
     }
@@ -130,12 +133,12 @@ public final class AttachmentTable {
           hashes.concat(hashSignalId(key).concat(hashDigest(signal))));
     } else {
       clearSuffixes(task);
-      transaction.putValue(Keyspace.INDEX, key, signal.getDigest().toByteArray());
+      putReceipt(task, key, signal.getDigest().toByteArray());
     }
   }
 
   public @Nullable UpdateRecord findUpdate(Task task, String name, String updateId) {
-    return prepareUpdateRead(task, name, updateId, transaction::prepareIndexRead).get();
+    return prepareUpdateRead(task, name, updateId, this::readNow).get();
   }
 
   /** Returns a read for any thread. {@code reader} prepares the read of one key. */
@@ -145,7 +148,8 @@ public final class AttachmentTable {
       String updateId,
       Function<byte[], Supplier<byte @Nullable []>> reader) {
     Supplier<byte @Nullable []> read =
-        reader.apply(StateKeys.encodeUpdateKey(task.getInstance(), name, updateId));
+        prepareReceiptRead(
+            task, StateKeys.encodeUpdateKey(task.getFirstInstance(), name, updateId), reader);
     return () -> {
       byte[] value = read.get();
       return value == null ? null : StoredValues.parseValue(UpdateRecord.parser(), value);
@@ -156,10 +160,61 @@ public final class AttachmentTable {
     if (findSuffixes(task) != null) {
       clearSuffixes(task);
     }
-    transaction.putValue(
-        Keyspace.INDEX,
-        StateKeys.encodeUpdateKey(task.getInstance(), name, updateId),
+    putReceipt(
+        task,
+        StateKeys.encodeUpdateKey(task.getFirstInstance(), name, updateId),
         record.toByteArray());
+  }
+
+  /** Lets {@code nextRun} answer a queued update, whose record then expires with that run. */
+  public void moveUpdate(Task earlierRun, Task nextRun, String name, String updateId) {
+    UpdateRecord record = requireNonNull(findUpdate(earlierRun, name, updateId));
+    transaction.deleteValue(
+        Keyspace.INDEX, StateKeys.encodeUpdateKey(earlierRun.getInstance(), name, updateId));
+    putUpdate(
+        nextRun, name, updateId, record.toBuilder().setInstance(nextRun.getInstance()).build());
+  }
+
+  /** Deletes a record of {@link #listKeys} when the task's history expires. */
+  public void expireValue(Task task, byte[] key) {
+    transaction.deleteValue(Keyspace.INDEX, key);
+    if (StateKeys.isReceiptKey(key) && task.getFirstInstance() != task.getInstance()) {
+      transaction.deleteValue(
+          Keyspace.INDEX, StateKeys.encodeSharedReceiptKey(task.getFirstInstance(), key));
+    }
+  }
+
+  /**
+   * A receipt is the record of a signal or an update, and {@code key} has the first run's instance.
+   * A later run saves it under a key that its successors find, and lists it by a marker of its own.
+   */
+  private void putReceipt(Task task, byte[] key, byte[] value) {
+    if (task.getFirstInstance() == task.getInstance()) {
+      transaction.putValue(Keyspace.INDEX, key, value);
+    } else {
+      transaction.putValue(
+          Keyspace.INDEX, StateKeys.encodeSharedReceiptKey(task.getFirstInstance(), key), value);
+      transaction.putValue(
+          Keyspace.INDEX, StateKeys.replaceInstance(key, task.getInstance()), RECEIPT_MARKER);
+    }
+  }
+
+  private static Supplier<byte @Nullable []> prepareReceiptRead(
+      Task task, byte[] key, Function<byte[], Supplier<byte @Nullable []>> reader) {
+    Supplier<byte @Nullable []> firstRunRead = reader.apply(key);
+    if (task.getFirstInstance() == task.getInstance()) {
+      return firstRunRead;
+    }
+    Supplier<byte @Nullable []> sharedRead =
+        reader.apply(StateKeys.encodeSharedReceiptKey(task.getFirstInstance(), key));
+    return () -> {
+      byte[] value = sharedRead.get();
+      return value != null ? value : firstRunRead.get();
+    };
+  }
+
+  private Supplier<byte @Nullable []> readNow(byte[] key) {
+    return () -> transaction.getIndexValue(key);
   }
 
   /** Returns null if the task has no list, so that only a scan finds its records. */
@@ -186,7 +241,7 @@ public final class AttachmentTable {
 
   private static byte[] encodeSignalKey(Task task, SignalTask signal) {
     return StateKeys.encodeSignalDigestKey(
-        task.getInstance(), signal.getName(), signal.getSignalId());
+        task.getFirstInstance(), signal.getName(), signal.getSignalId());
   }
 
   private static ByteString hashSignalId(byte[] key) {

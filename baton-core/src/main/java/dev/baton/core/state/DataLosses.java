@@ -35,7 +35,7 @@ public final class DataLosses {
 
   /** Returns whether {@code task} may have run in the writes of {@code loss}. */
   static boolean isSurvivor(Task task, DataLoss loss) {
-    if (task.getInstance() <= loss.getLastInstance()) {
+    if (task.getFirstInstance() <= loss.getLastInstance()) {
       return true;
     }
     ParentLink parent = task.findParent();

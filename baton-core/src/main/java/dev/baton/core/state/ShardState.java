@@ -43,6 +43,7 @@ public final class ShardState {
   private final ConflictTable conflicts;
   private final AttachmentTable attachments;
   private final MessageOutbox outbox;
+  private final ScheduleTable schedules;
   private final StopLog stops = new StopLog();
   private final ShardRecord.Builder record =
       ShardRecord.newBuilder().setFormatVersion(FormatVersions.OLDEST_LOG_ENTRY);
@@ -65,6 +66,7 @@ public final class ShardState {
     steps = new StepTable(transaction, timers, tasks, memory);
     conflicts = new ConflictTable(store, transaction);
     attachments = new AttachmentTable(transaction, tasks);
+    schedules = new ScheduleTable(store, transaction);
     outbox = new MessageOutbox(store, transaction, record);
     store.scan(
         Keyspace.LIVE,
@@ -113,6 +115,10 @@ public final class ShardState {
 
   public MessageOutbox getOutbox() {
     return outbox;
+  }
+
+  public ScheduleTable getSchedules() {
+    return schedules;
   }
 
   public StopLog getStops() {
@@ -202,7 +208,7 @@ public final class ShardState {
       return 0;
     }
     List<Task> survivors =
-        tasks.streamLiveTasks().filter(task -> task.getInstance() <= lastInstance).toList();
+        tasks.streamLiveTasks().filter(task -> task.getFirstInstance() <= lastInstance).toList();
     if (survivors.isEmpty()) {
       lastFinishedSurvivorInstance = lastInstance;
     }

@@ -50,6 +50,9 @@ public final class StateKeys {
   private static final byte MEMBERSHIP = 'M';
   static final byte MESSAGE = 'O';
   private static final byte RETAINED_CHILD = 'K';
+  private static final byte SHARED_RECEIPT = 'J';
+  static final byte SCHEDULE = 'P';
+  static final byte SCHEDULE_DEFINITION = 'Q';
   private static final byte SIGNAL_DIGEST_PART = 0;
   private static final byte SIGNAL_VALUE_PART = 1;
   private static final byte SAVED_OUTCOME_PART = 2;
@@ -199,11 +202,11 @@ public final class StateKeys {
    * Returns whether the record with {@code indexKey} holds a payload, which must not outlast it.
    */
   public static boolean isPayloadKey(byte[] indexKey) {
-    if (indexKey[0] == MESSAGE) {
+    if (indexKey[0] == MESSAGE || indexKey[0] == SCHEDULE_DEFINITION) {
       return true;
     }
     return indexKey.length > TASK_PART_OFFSET
-        && indexKey[0] == ATTACHMENT
+        && (indexKey[0] == ATTACHMENT || indexKey[0] == SHARED_RECEIPT)
         && (indexKey[TASK_PART_OFFSET] == SIGNAL_VALUE_PART
             || indexKey[TASK_PART_OFFSET] == UPDATE_PART
             || indexKey[TASK_PART_OFFSET] == PROVISIONAL_DECLINE_PART
@@ -217,6 +220,25 @@ public final class StateKeys {
 
   static byte[] encodeUpdateKey(long instance, String name, String updateId) {
     return encodeReceiptKey(instance, UPDATE_PART, name, updateId);
+  }
+
+  /** Returns whether an attachment's key is that of a signal's digest or of an update. */
+  static boolean isReceiptKey(byte[] attachmentKey) {
+    return attachmentKey[TASK_PART_OFFSET] == SIGNAL_DIGEST_PART
+        || attachmentKey[TASK_PART_OFFSET] == UPDATE_PART;
+  }
+
+  /** Returns the key that all runs of a task but its first share for one signal or update. */
+  static byte[] encodeSharedReceiptKey(long firstInstance, byte[] receiptKey) {
+    return replacePrefix(receiptKey, SHARED_RECEIPT, firstInstance);
+  }
+
+  static byte[] replaceInstance(byte[] attachmentKey, long instance) {
+    return replacePrefix(attachmentKey, ATTACHMENT, instance);
+  }
+
+  private static byte[] replacePrefix(byte[] key, byte tag, long instance) {
+    return ByteBuffer.wrap(key.clone()).put(tag).putLong(instance).array();
   }
 
   private static byte[] encodeReceiptKey(long instance, byte part, String name, String id) {

@@ -15,6 +15,7 @@ import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.ParentLink;
 import dev.baton.protocol.QueuedSignal;
+import dev.baton.protocol.RunIds;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskMessageRules;
@@ -160,6 +161,18 @@ public final class Task extends TaskRecord {
 
   TaskKey buildKey() {
     return new TaskKey(getIdBytes());
+  }
+
+  /** Returns the instance of the task's first run. */
+  public long getFirstInstance() {
+    long firstInstance = findHeaderField(TaskHeader.FIRST_INSTANCE_FIELD_NUMBER).getLong();
+    return firstInstance == 0 ? getInstance() : firstInstance;
+  }
+
+  /** Returns null for the task's first run. */
+  public @Nullable String findPreviousRunId() {
+    long instance = findHeaderField(TaskHeader.PREVIOUS_INSTANCE_FIELD_NUMBER).getLong();
+    return instance == 0 ? null : RunIds.formatRunId(RunIds.parseTaskId(getId()), instance);
   }
 
   public long getStartedAtMillis() {
@@ -362,6 +375,10 @@ public final class Task extends TaskRecord {
     ParentLink parent = findParent();
     if (parent != null) {
       summary.setParentTaskId(parent.getTaskId());
+    }
+    String previousRunId = findPreviousRunId();
+    if (previousRunId != null) {
+      summary.setPreviousRunId(previousRunId).setEarlierRunCount(getHeader().getEarlierRunCount());
     }
     return summary.build();
   }

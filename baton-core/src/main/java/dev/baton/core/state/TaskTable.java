@@ -12,6 +12,7 @@ import dev.baton.core.memory.IntList;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.state.TaskRecord.Flag;
+import dev.baton.protocol.RunIds;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskHeader;
@@ -275,6 +276,7 @@ public final class TaskTable {
           && task.getOpenStepCount() == 0
           && !task.hasFlag(Flag.AWAITS_LATE_SUCCESS)
           && !task.isRetainedByParent()) {
+        liveTasks.removeTask(task);
         archiveTask(task, nowMillis);
       }
       if (task.isArchived()) {
@@ -339,8 +341,20 @@ public final class TaskTable {
     setTimeout(task, task.getPendingTimeoutMillis());
   }
 
-  private void archiveTask(Task task, long nowMillis) {
+  /** Frees the ID of a task that the current command has completed, and that has nothing open. */
+  public void archiveEarlierRun(Task task, long nowMillis) {
     liveTasks.removeTask(task);
+    String runId = RunIds.formatRunId(task.getId(), task.getInstance());
+    task.putBlob(
+        TaskRecord.HEADER_ADDRESS,
+        Slice.encodeMessage(task.getHeader().toBuilder().setTaskId(runId).build()));
+    task.cacheId(runId);
+    // Another view of the task may have cached its former ID.
+    tasksChangedByCommand.set(tasksChangedByCommand.indexOf(task), task);
+    archiveTask(task, nowMillis);
+  }
+
+  private void archiveTask(Task task, long nowMillis) {
     maxArchivedInstance = Math.max(maxArchivedInstance, task.getInstance());
     leaveGroup(task);
     task.markArchived(task.getGroup().getArchivedRecord());

@@ -318,6 +318,10 @@ final class Execution {
     updates.addClosedName(steps.getStepCount(), name);
   }
 
+  synchronized List<Step> listStepsInProgress() {
+    return steps.listStepsInProgress();
+  }
+
   synchronized boolean hasOnlyPassiveSteps() {
     return steps.hasOnlyPassiveSteps();
   }

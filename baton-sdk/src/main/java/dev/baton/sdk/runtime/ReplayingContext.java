@@ -6,13 +6,16 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
+import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.ChildFuture;
 import dev.baton.sdk.ChildTask;
 import dev.baton.sdk.EffectRequest;
+import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.LocalStep;
 import dev.baton.sdk.Scope;
 import dev.baton.sdk.StepFuture;
@@ -389,6 +392,20 @@ class ReplayingContext implements TaskContext {
     if (updateWaits != null) {
       updateWaits.finishAwaiting(futures, winners);
     }
+  }
+
+  @Override
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  public <T> T continueAsNewRun(@Nullable Object input) {
+    scheduler.checkCaller();
+    checkState(
+        getParentTaskId() == null && scheduler.getCompensatedStepName() == null,
+        "A child task or a compensation function must not call continueAsNewRun");
+    ByteString json = Payloads.encodeValue(input);
+    if (input instanceof JsonPayload) {
+      JsonCodec.PAYLOAD.readTree(json); // Throws unless it is exactly one value.
+    }
+    throw new NewRunError(json);
   }
 
   @Override

@@ -28,6 +28,7 @@ final class SignalWaits {
     private ScheduledStep<T> current;
     private int renewalCount;
     private boolean isRead;
+    private boolean isLost;
 
     /** What an update has left of the timeout, so that malformed ones do not extend it, or -1. */
     private long remainingMillis = -1;
@@ -66,17 +67,19 @@ final class SignalWaits {
     /** Keeps the wait from being withdrawn while the code awaits it. */
     void markAwaited() {
       scheduler.checkCaller();
-      lostWaits.remove(this);
+      isLost = false;
     }
 
     void markRead() {
       markAwaited();
       isRead = true;
+      unreadWaits.remove(this);
     }
 
     void markLost() {
-      if (!isRead && !lostWaits.contains(this)) {
-        lostWaits.add(this);
+      isLost = !isRead;
+      if (isLost && !unreadWaits.contains(this)) {
+        unreadWaits.add(this);
       }
     }
 
@@ -110,7 +113,10 @@ final class SignalWaits {
 
   private final StepScheduler scheduler;
   private final RecordedHistory history;
-  private final List<Wait<?>> lostWaits = new ArrayList<>();
+
+  /** Lacks those that a later wait has replaced. */
+  private final List<Wait<?>> unreadWaits = new ArrayList<>();
+
   private @Nullable UpdateWaits updateWaits;
 
   SignalWaits(StepScheduler scheduler, RecordedHistory history) {
@@ -131,7 +137,9 @@ final class SignalWaits {
   }
 
   <T> Wait<T> startWait(StepDefinition definition, Class<T> valueType) {
-    return new Wait<>(definition, scheduleWait(definition, valueType));
+    var wait = new Wait<>(definition, scheduleWait(definition, valueType));
+    unreadWaits.add(wait);
+    return wait;
   }
 
   /** A recorded wait withdraws nothing: the history has the withdrawals that preceded it. */
@@ -151,9 +159,11 @@ final class SignalWaits {
   }
 
   private void removeLostWaits(StepKind kind, String name, Consumer<Wait<?>> action) {
-    for (var iterator = lostWaits.iterator(); iterator.hasNext(); ) {
+    for (var iterator = unreadWaits.iterator(); iterator.hasNext(); ) {
       Wait<?> wait = iterator.next();
-      if (wait.definition.getKind() == kind && wait.definition.getSignalName().equals(name)) {
+      if (wait.isLost
+          && wait.definition.getKind() == kind
+          && wait.definition.getSignalName().equals(name)) {
         iterator.remove();
         action.accept(wait);
       }
@@ -162,6 +172,14 @@ final class SignalWaits {
 
   /** Called when the task finishes, so that its status shows no unread signal as received. */
   void withdrawLostWaits() {
-    lostWaits.forEach(Wait::withdraw);
+    for (Wait<?> wait : unreadWaits) {
+      if (wait.isLost) {
+        wait.withdraw();
+      }
+    }
+  }
+
+  void markUnreadWaitsLost() {
+    unreadWaits.forEach(wait -> wait.isLost = true);
   }
 }

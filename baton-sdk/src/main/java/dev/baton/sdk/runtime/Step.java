@@ -76,6 +76,10 @@ final class Step {
     return earliestEndNanos;
   }
 
+  boolean isWait() {
+    return isWait;
+  }
+
   /** Returns whether the step waits for a time or a client, or the code does not wait for it. */
   boolean isPassive() {
     return isWait || isDetachedEffect();

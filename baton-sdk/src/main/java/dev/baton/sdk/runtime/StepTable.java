@@ -135,6 +135,13 @@ final class StepTable {
     return isCommitted();
   }
 
+  /** Returns the open steps other than sleeps and waits for signals or updates. */
+  List<Step> listStepsInProgress() {
+    return Arrays.stream(pendingSteps)
+        .filter(step -> step != null && !step.isCompleted() && !step.isWait())
+        .toList();
+  }
+
   boolean hasOnlyPassiveSteps() {
     return Arrays.stream(pendingSteps, firstPendingIndex, stepCount)
         .allMatch(step -> step == null || step.isCompleted() || step.isPassive());

@@ -98,6 +98,9 @@ final class TaskRunner {
       StateChanged ending = decideEnding(result, failure);
       if (ending != null) {
         scheduler.requireReplayComplete("finished");
+        if (ending.getContinuesAsNewRun()) {
+          prepareNewRun();
+        }
         signalWaits.withdrawLostWaits();
         execution.finish(ending);
       }
@@ -109,6 +112,14 @@ final class TaskRunner {
       }
     }
     return null;
+  }
+
+  /** Only a saved wait can be withdrawn, which returns its signal to the queue. */
+  private void prepareNewRun() {
+    scheduler.setWaitListener(() -> {});
+    scheduler.awaitAll(execution.listStepsInProgress());
+    execution.awaitCommit();
+    signalWaits.markUnreadWaitsLost();
   }
 
   /** Returns null if another execution continues the task. */
@@ -126,6 +137,7 @@ final class TaskRunner {
     }
     // After a defect, too, a complete replay has registered every compensation.
     if (failure != null
+        && !(failure instanceof NewRunError)
         && (history.getCompensationReason() == null || history.getNextStepName() != null)) {
       throw failure;
     }
@@ -137,7 +149,11 @@ final class TaskRunner {
     StateChanged completion =
         StateChanged.newBuilder()
             .setState(TaskState.TASK_STATE_COMPLETED)
-            .setResult(Payloads.encodeValue(result))
+            .setContinuesAsNewRun(failure != null)
+            .setResult(
+                failure instanceof NewRunError newRun
+                    ? newRun.getInput()
+                    : Payloads.encodeValue(result))
             .setHasNoCompensations(
                 history.getParentTaskId() != null
                     && compensations.isEmpty()

@@ -64,7 +64,7 @@ final class UpdateBuffer {
         Limits.MAX_UPDATE_BYTES);
     checkState(
         stepIndex < maxStepCount,
-        "Step \"%s\" exceeds the limit of %s steps",
+        "Step \"%s\" exceeds the limit of %s steps. A loop can call continueAsNewRun",
         definition.getName(),
         maxStepCount);
     // The server can refuse a compensation without suspending the task only if it is sent alone.

@@ -6,6 +6,7 @@ import dev.baton.server.http.endpoint.ClusterEndpoints;
 import dev.baton.server.http.endpoint.DataLossEndpoints;
 import dev.baton.server.http.endpoint.MembershipEndpoints;
 import dev.baton.server.http.endpoint.ResendEndpoints;
+import dev.baton.server.http.endpoint.ScheduleCommandEndpoints;
 import dev.baton.server.http.endpoint.ShardClient;
 import dev.baton.server.http.endpoint.TaskCommandEndpoints;
 import dev.baton.server.http.endpoint.TaskWaits;
@@ -86,6 +87,7 @@ public final class HttpApi {
     routes.addTaskRoutes(
         new TaskCommandEndpoints(shards, backend.gateway(), backend.startTracer()),
         new UpdateEndpoint(shards, waits));
+    routes.addScheduleRoutes(new ScheduleCommandEndpoints(shards, backend.gateway()));
     routes.addBulkRoutes(new BulkTaskEndpoints(shards));
     routes.addEffectRoutes(reads.effects(), new ResendEndpoints(shards));
     routes.addProviderRoutes(reads.providers());

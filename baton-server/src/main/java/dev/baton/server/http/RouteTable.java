@@ -30,6 +30,7 @@ import dev.baton.server.http.endpoint.EffectEndpoints;
 import dev.baton.server.http.endpoint.MembershipEndpoints;
 import dev.baton.server.http.endpoint.ProviderEndpoints;
 import dev.baton.server.http.endpoint.ResendEndpoints;
+import dev.baton.server.http.endpoint.ScheduleCommandEndpoints;
 import dev.baton.server.http.endpoint.TaskCommandEndpoints;
 import dev.baton.server.http.endpoint.TokenEndpoint;
 import dev.baton.server.http.endpoint.UpdateEndpoint;
@@ -98,6 +99,16 @@ final class RouteTable {
     addRead("/v1/tasks/:id/events", TASK_READERS, reads -> reads.tasks()::streamEvents);
     addRead("/v1/tasks/:id/history", PAYLOAD_READERS, reads -> reads.tasks()::exportHistory);
     addRead("/v1/tasks", TASK_READERS, reads -> reads.tasks()::listTasks);
+  }
+
+  void addScheduleRoutes(ScheduleCommandEndpoints commands) {
+    addHandler(
+        PUT,
+        "/v1/schedules/:id",
+        pipeline.createHandler(TASK_WRITERS, START, commands::putSchedule));
+    addRead("/v1/schedules/:id", TASK_READERS, reads -> reads.schedules()::getSchedule);
+    addEndpoint(HttpMethod.DELETE, "/v1/schedules/:id", TASK_WRITERS, commands::deleteSchedule);
+    addRead("/v1/schedules", TASK_READERS, reads -> reads.schedules()::listSchedules);
   }
 
   void addBulkRoutes(BulkTaskEndpoints bulk) {

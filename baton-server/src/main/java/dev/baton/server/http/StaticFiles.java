@@ -37,6 +37,7 @@ final class StaticFiles {
           "paged-table.js",
           "release.js",
           "resolution.js",
+          "schedule-list.js",
           "session.js",
           "task-actions.js",
           "task-list.js",

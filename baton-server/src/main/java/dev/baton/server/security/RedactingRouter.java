@@ -39,6 +39,9 @@ public record RedactingRouter(ShardRouter delegate) implements ShardRouter {
           .putAll("ParentLink", "task_id")
           .putAll("ProviderRequest", "provider", "method")
           .putAll("QueryResult", "message")
+          .putAll("SchedulePage", "next_cursor")
+          .putAll("ScheduleRecord", "schedule_id", "type", "last_task_id")
+          .putAll("ScheduleTiming", "cron", "time_zone", "interval")
           .putAll("SignalReceived", "name", "signal_id")
           .putAll(
               "StepDefinition", "name", "signal_name", "compensated_step_name", "target_task_id")
@@ -47,7 +50,7 @@ public record RedactingRouter(ShardRouter delegate) implements ShardRouter {
           .putAll("StepScheduled", "effect_key")
           .putAll("TaskPage", "next_cursor")
           .putAll("TaskSpecification", "type", "trace_parent")
-          .putAll("TaskSummary", "task_id", "parent_task_id", "type", "cursor")
+          .putAll("TaskSummary", "task_id", "previous_run_id", "parent_task_id", "type", "cursor")
           .putAll("TaskType", "name")
           .putAll("UpdateAnswered", "name", "update_id")
           .build();

@@ -282,6 +282,66 @@ paths:
           description: The task has no history.
           content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/schedules:
+    get:
+      operationId: listSchedules
+      tags: [schedules]
+      summary: Lists the schedules.
+      x-roles: [client, observer, viewer, operator]
+      parameters:
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SchedulePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/schedules/{id}:
+    put:
+      operationId: putSchedule
+      tags: [schedules]
+      summary: Creates or replaces a schedule, which starts one task at each due time.
+      x-roles: [client, operator]
+      parameters:
+        - $ref: "#/components/parameters/ScheduleId"
+        - $ref: "#/components/parameters/RequestId"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ScheduleRequest"}}}
+      responses:
+        "201":
+          description: The schedule is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ScheduleReference"}}}
+        "200":
+          description: The schedule is saved, and one with this ID existed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ScheduleReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getSchedule
+      tags: [schedules]
+      summary: Returns a schedule.
+      x-roles: [client, observer, viewer, operator]
+      parameters:
+        - $ref: "#/components/parameters/ScheduleId"
+        - $ref: "#/components/parameters/IncludePayloads"
+      responses:
+        "200":
+          description: The schedule.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteSchedule
+      tags: [schedules]
+      summary: Deletes a schedule. The tasks that it has started continue.
+      x-roles: [client, operator]
+      parameters:
+        - $ref: "#/components/parameters/ScheduleId"
+        - $ref: "#/components/parameters/RequestId"
+      responses:
+        "200":
+          description: The deletion is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ScheduleReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/bulk/retry:
     post:
       operationId: retryTasks
@@ -662,6 +722,7 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     TaskId: {name: id, in: path, required: true, schema: {type: string}}
+    ScheduleId: {name: id, in: path, required: true, schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
     EffectKey: {name: effect_key, in: path, required: true, schema: {type: string}}
     RequestId:
@@ -713,6 +774,53 @@ components:
         input: {description: Any JSON value., nullable: true}
         labels: {type: object, additionalProperties: {type: string}}
         timeout: {type: string, example: 40m}
+    ScheduleRequest:
+      allOf:
+        - $ref: "#/components/schemas/StartRequest"
+        - type: object
+          description: Needs either cron or interval.
+          properties:
+            cron: {type: string, example: 30 2 * * MON-FRI}
+            time_zone: {type: string, description: Of cron. The default is UTC., example: Europe/Lisbon}
+            interval: {type: string, example: 5m}
+            overlap: {type: string, enum: [skip, allow], default: skip}
+    ScheduleReference:
+      type: object
+      required: [id]
+      properties:
+        id: {type: string}
+    ScheduleSummary:
+      type: object
+      required: [id, type, overlap, next_due_at, started_count, skipped_count]
+      properties:
+        id: {type: string}
+        type: {type: string}
+        cron: {type: string}
+        time_zone: {type: string}
+        interval: {type: string}
+        overlap: {type: string, enum: [skip, allow]}
+        next_due_at: {type: string, format: date-time}
+        started_count: {type: integer, format: int64}
+        skipped_count: {type: integer, format: int64}
+        last_task_id: {type: string}
+    Schedule:
+      allOf:
+        - $ref: "#/components/schemas/ScheduleSummary"
+        - type: object
+          required: [labels]
+          properties:
+            type_version: {type: integer}
+            labels: {type: object, additionalProperties: {type: string}}
+            timeout_ms: {type: integer, format: int64}
+            input: {description: Any JSON value., nullable: true}
+    SchedulePage:
+      type: object
+      required: [schedules, incomplete, unreachable_shards]
+      properties:
+        schedules: {type: array, items: {$ref: "#/components/schemas/ScheduleSummary"}}
+        next_page_token: {type: string, nullable: true}
+        incomplete: {type: boolean}
+        unreachable_shards: {type: array, items: {type: integer}}
     CancelRequest:
       type: object
       properties:
@@ -854,6 +962,8 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         started_at: {type: string, format: date-time}
         finished_at: {type: string, format: date-time}
+        run: {type: integer, format: int64, description: "From 2, once the task has continued as a new run."}
+        previous_run_id: {type: string, description: The ID of the finished task that holds the previous run.}
         held: {type: boolean, description: A data loss holds its further effects until an operator releases it.}
     TaskStatus:
       allOf:
@@ -935,6 +1045,7 @@ components:
         owner_epoch: {type: integer, format: int64}
         step_index: {type: integer}
         compensated_step: {type: string}
+        continued: {type: boolean, description: The task continues as a new run.}
         deferred: {type: boolean, description: The remaining compensations no longer wait for this one.}
         first_step_index: {type: integer, description: The first step that a reset discarded.}
         end_step_index: {type: integer, description: The index after the last step that a reset discarded.}

@@ -49,6 +49,10 @@ class AuthorizationTest {
       POST /v1/tasks/{id}/release operator
       POST /v1/tasks/{id}/compensations/{step_name}/skip operator
       POST /v1/tasks/{id}/delete-payloads operator
+      GET /v1/schedules client observer viewer operator
+      PUT /v1/schedules/{id} client operator
+      GET /v1/schedules/{id} client observer viewer operator
+      DELETE /v1/schedules/{id} client operator
       POST /v1/bulk/retry operator
       POST /v1/bulk/cancel operator
       POST /v1/bulk/terminate operator

@@ -11,9 +11,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.Outcome;
+import dev.baton.protocol.PutSchedule;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.ScheduleRecord;
 import dev.baton.protocol.ShardSummary;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.TaskSnapshot;
@@ -158,6 +160,35 @@ class ConsoleTest {
     assertThat(api.cluster.commands.getLast().getSignalTask().getIsUpdate()).isTrue();
     assertThat(api.cluster.commands.getLast().getSignalTask().getValue().toStringUtf8())
         .isEqualTo("19.90");
+  }
+
+  @Test
+  void listsCreatesAndDeletesSchedules() throws Exception {
+    ScheduleRecord.Builder schedule =
+        ScheduleRecord.newBuilder().setScheduleId(TASK_ID).setType("report").setStartedCount(1_200);
+    schedule.getTimingBuilder().setCron("30 2 * * *").setTimeZone("Europe/Lisbon");
+    schedule.getNextDueBuilder().setTimeMillis(1_800_000_000_000L);
+    api.cluster.schedules = List.of(schedule.build());
+    browser.openPage(api.resolvePath("/#schedules"));
+    browser.waitForText(TASK_ID, "30 2 * * * (Europe/Lisbon)", "1,200");
+    browser.saveScreenshot("schedules");
+
+    browser.clickLabel("New schedule");
+    browser.typeText("dialog [name=id]", "fees");
+    browser.typeText("dialog [name=type]", "report");
+    browser.typeText("dialog [name=input]", "19.90");
+    browser.typeText("dialog [name=interval]", "5m");
+    browser.clickLabel("Confirm");
+    browser.waitUntil(() -> assertThat(browser.countElements("dialog")).isZero());
+    browser.clickLabel("Delete");
+    browser.clickLabel("Confirm");
+    browser.waitUntil(() -> assertThat(api.cluster.commands).hasSize(2));
+
+    PutSchedule definition = api.cluster.commands.getFirst().getPutSchedule();
+    assertThat(definition.getSchedule().getTiming().getInterval()).isEqualTo("5m");
+    assertThat(definition.getTask().getInput().toStringUtf8()).isEqualTo("19.90");
+    assertThat(api.cluster.commands.getLast().getDeleteSchedule().getScheduleId())
+        .isEqualTo(TASK_ID);
   }
 
   @Test

@@ -15,6 +15,8 @@ import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.SchedulePage;
+import dev.baton.protocol.ScheduleRecord;
 import dev.baton.protocol.ShardSummary;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StopPage;
@@ -66,6 +68,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   volatile ShardSummary summaryFields = ShardSummary.getDefaultInstance();
   volatile Supplier<ClusterStatus> statusSource = Samples::createStatusWithoutRegionC;
   volatile boolean dropsQueries;
+  volatile List<ScheduleRecord> schedules = List.of();
   volatile UpdateReply updateReply = UpdateReply.getDefaultInstance();
 
   @Override
@@ -126,6 +129,11 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
           stopPages.isEmpty()
               ? result.setCode(ResultCode.RESULT_CODE_OVERLOADED)
               : result.setStops(stopPages.remove());
+      case GET_SCHEDULE -> result.setCode(ResultCode.RESULT_CODE_SCHEDULE_NOT_FOUND);
+      case LIST_SCHEDULES ->
+          shard == 0
+              ? result.setSchedules(SchedulePage.newBuilder().addAllSchedules(schedules))
+              : result;
       case FIND_START -> result.setCode(ResultCode.RESULT_CODE_TASK_NOT_FOUND);
       case LIST_EFFECTS -> result.setEffects(listEffects(shard, query.getListEffects()));
       default -> {

@@ -154,6 +154,9 @@ public final class EventDocuments {
     json.writeStringField("state", EnumNames.TASK_STATES.getName(change.getState()));
     json.writeOptionalText("reason", change.getReason());
     json.writeAttribution("requested_by", change.getAttribution());
+    if (change.getContinuesAsNewRun()) {
+      json.writeBooleanField("continued", true);
+    }
     if (includePayloads) {
       json.writePayload("value", change.getResult());
     }

@@ -21,6 +21,10 @@ public final class TaskDocuments {
     json.writeTextMap("labels", task.getLabelsMap());
     json.writeOptionalTime("started_at", task.getStartedAtMillis());
     json.writeOptionalTime("finished_at", task.getFinishedAtMillis());
+    if (task.getEarlierRunCount() > 0) {
+      json.writeNumberField("run", task.getEarlierRunCount() + 1);
+      json.writeStringField("previous_run_id", task.getPreviousRunId());
+    }
     if (task.getHeld()) {
       json.writeBooleanField("held", true);
     }

@@ -2,6 +2,7 @@ package dev.baton.server.http.endpoint;
 
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.RunIds;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.document.EventDocuments;
 import dev.baton.server.http.document.JsonOutput;
@@ -31,10 +32,11 @@ final class EventStream {
 
   private final ShardClient shards;
   private final RequestMemory memory;
-  private final String taskId;
+
   private final boolean includePayloads;
   private final boolean followsTask;
   private final Promise<Void> completion = Promise.promise();
+  private String taskId;
   private int nextSequence;
   private int remainingEventCount;
   private long instance;
@@ -89,7 +91,7 @@ final class EventStream {
                     .setTimer(
                         POLL_INTERVAL_MILLIS,
                         _ -> pollEvents(sink, /* allowStale= */ !isHeartbeatDue()));
-              } else if (allowStale) {
+              } else if (allowStale || !read.getTaskId().equals(taskId)) {
                 pollEvents(sink, /* allowStale= */ false);
               } else {
                 completion.complete(null, task.cause());
@@ -102,6 +104,10 @@ final class EventStream {
       instance = page.getSummary().getInstance();
       branchId = page.getBranchId();
     } else if (page.getSummary().getInstance() != instance) {
+      if (page.getSummary().getInstance() > instance
+          && page.getSummary().getEarlierRunCount() > 0) {
+        taskId = RunIds.formatRunId(taskId, instance); // The next read has the rest of this run.
+      }
       throw new ApiException(
           ErrorCode.TASK_NOT_FOUND, "The task with id=%s has expired".formatted(taskId));
     } else if (page.getBranchId() != branchId) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.RunIds;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.document.EventDocuments;
@@ -104,17 +105,25 @@ final class HistoryPager {
     if (head == null) {
       return shards.readPage(nextRead, allowStale, memory::isAbandoned, admitPage);
     }
-    return shards
-        .readPage(nextRead, /* allowStale= */ true, memory::isAbandoned, admitPage)
-        .map(this::checkPage)
-        .recover(
-            failure ->
-                failure instanceof ApiException refusal
-                        && refusal.getCode() == ErrorCode.TASK_NOT_FOUND
-                    ? shards
-                        .readPage(nextRead, /* allowStale= */ false, memory::isAbandoned, admitPage)
-                        .map(this::checkPage)
-                    : Future.failedFuture(failure));
+    String runId =
+        RunIds.formatRunId(head.getSummary().getTaskId(), head.getSummary().getInstance());
+    Future<TaskSnapshot> page = readLaterPage(nextRead, /* allowStale= */ true, admitPage);
+    // The last read succeeds if the task has continued as a new run since the first page.
+    for (GetTask read : List.of(nextRead, nextRead.toBuilder().setTaskId(runId).build())) {
+      page =
+          page.recover(
+              failure ->
+                  failure instanceof ApiException refusal
+                          && refusal.getCode() == ErrorCode.TASK_NOT_FOUND
+                      ? readLaterPage(read, /* allowStale= */ false, admitPage)
+                      : Future.failedFuture(failure));
+    }
+    return page;
+  }
+
+  private Future<TaskSnapshot> readLaterPage(
+      GetTask read, boolean allowStale, IntConsumer admitPage) {
+    return shards.readPage(read, allowStale, memory::isAbandoned, admitPage).map(this::checkPage);
   }
 
   /**

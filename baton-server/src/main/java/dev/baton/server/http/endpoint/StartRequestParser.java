@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.protocol.LabelRules;
+import dev.baton.protocol.RunIds;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskSpecification;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates a start request, so that a task that can never run is not saved. */
 final class StartRequestParser {
-  private static final List<String> FIELD_NAMES =
+  static final List<String> FIELD_NAMES =
       List.of("type", "input", "labels", "timeout", "type_version");
 
   /**
@@ -41,7 +42,14 @@ final class StartRequestParser {
   }
 
   ParsedStart parseRequest(String taskId, ApiRequest request) {
-    JsonBody body = request.parseFields(FIELD_NAMES);
+    return parseBody(taskId, request, request.parseFields(FIELD_NAMES));
+  }
+
+  ParsedStart parseBody(String taskId, ApiRequest request, JsonBody body) {
+    if (!RunIds.parseTaskId(taskId).equals(taskId)) {
+      throw rejectRequest(
+          "An id that has @ and ends with " + RunIds.SUFFIX + " is reserved for earlier runs");
+    }
     String type = body.getName("type");
     JsonPayload input = body.getPayload("input");
     var specification =

@@ -256,7 +256,7 @@ public final class TaskCommandEndpoints {
     return shards.submitCommand(taskId, command).map(_ -> createAcknowledgement(202, taskId));
   }
 
-  private static ApiResponse createAcknowledgement(int statusCode, String taskId) {
+  static ApiResponse createAcknowledgement(int statusCode, String taskId) {
     return ApiResponse.createJson(statusCode, json -> json.writeStringField("id", taskId));
   }
 }

@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.Durations;
+import dev.baton.protocol.RunIds;
 import dev.baton.server.http.document.EnumNames;
 import dev.baton.server.security.Principal;
 import io.vertx.core.http.HttpVersion;
@@ -72,7 +73,11 @@ public final class ApiRequest {
 
   /** Returns an ID or name in the path, or the empty string if the route has no such parameter. */
   public String getPathParameter(String name) {
-    return ApiException.checkNameLength(name, requireNonNullElse(context.pathParam(name), ""));
+    String value = requireNonNullElse(context.pathParam(name), "");
+    String taskId = name.equals("id") ? RunIds.parseTaskId(value) : value;
+    ApiException.checkNameLength(name, taskId);
+    ApiException.checkNameLength(name, value.substring(taskId.length()));
+    return value;
   }
 
   /** Returns the empty string for an absent header. */

@@ -68,5 +68,5 @@ export function openDialog({ title, description, fields, submit }) {
   };
   document.body.append(dialog);
   dialog.showModal();
-  form.querySelector("input, select, textarea").focus();
+  form.querySelector("input, select, textarea")?.focus();
 }

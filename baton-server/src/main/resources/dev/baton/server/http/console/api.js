@@ -34,6 +34,8 @@ export async function postJson(path, body) {
 /** Sends `text` unchanged, and returns the response's `status` and `text`. */
 export const putJsonText = (path, text) => sendRequest("PUT", path, text);
 
+export const deleteResource = (path) => sendRequest("DELETE", path);
+
 /** Returns the events that are saved so far, from `firstSequence` on. */
 export async function getEvents(taskId, firstSequence, query) {
   const position = { follow: false, after_sequence: firstSequence > 0 ? firstSequence - 1 : "" };

@@ -6,6 +6,7 @@ import { showEffect } from "./effect.js";
 import { showEffectList } from "./effect-list.js";
 import { showOverview } from "./overview.js";
 import { Page } from "./page.js";
+import { showScheduleList } from "./schedule-list.js";
 import { isPermitted, loadSession } from "./session.js";
 import { showTask } from "./task.js";
 import { showTaskList } from "./task-list.js";
@@ -15,6 +16,7 @@ const VIEWS = new Map([
   ["#overview", { operationId: "getCluster", show: showOverview }],
   ["#tasks", { operationId: "listTasks", show: showTaskList }],
   ["#task", { operationId: "getTask", show: showTask }],
+  ["#schedules", { operationId: "listSchedules", show: showScheduleList }],
   ["#unresolved", createEffectListView("unresolved")],
   ["#conflicted", createEffectListView("conflicted")],
   ["#effect", { operationId: "getEffect", show: showEffect }],

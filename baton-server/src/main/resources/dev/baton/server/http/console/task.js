@@ -48,7 +48,12 @@ export function showTask(page, { id }) {
   let events = [];
   let task;
   page.pollTask([summary, steps.element, timeline.element], async () => {
+    const previousTask = task;
     task = await getJson(encodePath`v1/tasks/${id}`, { include_payloads: false });
+    if (previousTask && previousTask.run !== task.run) {
+      events = [];
+      timeline.clear();
+    }
     updateChildren(summary, renderSummary(task, createActionButtons(() => task)));
     steps.setRows(task.steps);
     events = events.concat(await getEvents(id, events.length, { include_payloads: false }));
@@ -70,6 +75,7 @@ function renderSummary(task, actionButtons) {
       Owner: task.owner_region && `${task.owner_worker} in region ${task.owner_region}`,
       "Owner epoch": task.owner_epoch,
       Labels: formatLabels(task.labels),
+      Run: task.run && [task.run, ", after ", createTaskLink(task.previous_run_id)],
       Started: createTime(task.started_at),
       Finished: task.finished_at && createTime(task.finished_at),
     }),

@@ -92,6 +92,11 @@ export class Timeline {
     this.#loadPayloads = loadPayloads;
   }
 
+  clear() {
+    this.#events = [];
+    this.#payloadTextsBySequence.clear();
+  }
+
   /** `events` must extend those of the previous call. */
   setEvents(events) {
     if (events.length === this.#events.length) {
