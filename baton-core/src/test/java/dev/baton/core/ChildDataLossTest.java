@@ -21,6 +21,7 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.DeliverMessages;
+import dev.baton.protocol.DeliveryStamp;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.StartTask;
@@ -175,7 +176,14 @@ class ChildDataLossTest {
               target
                   .applyCommand(
                       Command.newBuilder()
-                          .setDeliverMessages(DeliverMessages.newBuilder().addCommands(command)))
+                          .setDeliverMessages(
+                              DeliverMessages.newBuilder()
+                                  .addCommands(command)
+                                  .setSourceShard(index)
+                                  .setStamp(
+                                      DeliveryStamp.newBuilder()
+                                          .setTimeMillis(state.getTimeMillis())
+                                          .setAttempt(++nowMillis))))
                   .getParts(0);
           acknowledgements
               .addAcknowledgementsBuilder()

@@ -3,6 +3,7 @@ package dev.baton.core;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_STALE_COMMAND;
 import static dev.baton.protocol.StepKind.STEP_KIND_CHILD;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
@@ -36,7 +37,9 @@ class MessageDeliveryTest extends ShardFixture {
 
     takeOver();
 
-    assertThat(forwardedCommands).containsExactly(batch, batch);
+    assertThat(forwardedCommands).hasSize(2);
+    assertThat(findLastBatch().getDeliverMessages().getCommandsList())
+        .isEqualTo(batch.getDeliverMessages().getCommandsList());
     assertThat(shard.buildSummary().getOutboxMessageCount()).isEqualTo(300);
   }
 
@@ -47,10 +50,23 @@ class MessageDeliveryTest extends ShardFixture {
     assertThat(startTask("trip-2")).isEqualTo(RESULT_CODE_OVERLOADED);
 
     assertThat(executeCommand(batch.toBuilder())).isEqualTo(RESULT_CODE_OK);
-    assertThat(executeCommand(batch.toBuilder())).isEqualTo(RESULT_CODE_OK);
+    takeOver();
+    assertThat(executeCommand(findLastBatch().toBuilder())).isEqualTo(RESULT_CODE_OK);
 
     assertThat(getSnapshot("child-0").getEventsList()).hasSize(1);
     assertThat(getSnapshot("child-0").getSummary().getParentTaskId()).isEqualTo(TASK_ID);
+  }
+
+  @Test
+  void refusesTheLateCopyOfABatch() {
+    Command earlierBatch = startChildren(1);
+    takeOver();
+    Command batch = findLastBatch();
+    executeCommand(batch.toBuilder());
+    takeOver();
+
+    assertThat(executeCommand(earlierBatch.toBuilder())).isEqualTo(RESULT_CODE_STALE_COMMAND);
+    assertThat(executeCommand(batch.toBuilder())).isEqualTo(RESULT_CODE_STALE_COMMAND);
   }
 
   @Test

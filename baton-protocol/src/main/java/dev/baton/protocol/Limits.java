@@ -13,6 +13,11 @@ public final class Limits {
   /** The number of ancestors that a child task may have. */
   public static final int MAX_CHILD_DEPTH = 8;
 
+  /**
+   * The product of the numbers of open steps of a task that starts children and of its ancestors.
+   */
+  public static final int MAX_FAN_OUT = 100_000;
+
   public static final int MAX_HISTORY_BYTES = 64 << 20;
 
   /** The size up to which a JSON reply over the payload limit is saved without its large values. */

@@ -29,7 +29,7 @@ final class ChildSteps {
     return isChild(taskId) && taskId.hashCode() % 4 == 0;
   }
 
-  /** Adds children to some stages, each with two signals that follow its start. */
+  /** Adds children to some stages, each with signals before, during and after its run. */
   static void addSteps(String taskId, List<List<StepDefinition>> stages) {
     var random = new SplittableRandom(~taskId.hashCode());
     int depth = isChild(taskId) ? Character.digit(taskId.charAt(ID_PREFIX.length()), 10) : 0;
@@ -40,6 +40,8 @@ final class ChildSteps {
       List<StepDefinition> stage = stages.get(random.nextInt(stages.size() - 1));
       String childId =
           ID_PREFIX + (depth + 1) + "-" + HexFormat.of().toHexDigits(random.nextLong());
+      // The child does not exist yet, and a late copy must not reach it.
+      stages.getFirst().add(buildSignal(childId, "early"));
       stage.add(
           StepDefinition.newBuilder()
               .setKind(STEP_KIND_CHILD)

@@ -179,6 +179,15 @@ final class ServerProcess {
               peer.shard.submitCommand(
                   command, result -> peer.sendReply(this, () -> answer.accept(result))));
     }
+    if (command.hasDeliverMessages() && cluster.scheduler.drawBoolean(0.2)) {
+      // A copy that a frozen server forwards late, also after this process has ended.
+      cluster.scheduler.scheduleTask(
+          cluster.scheduler.drawInt(0, 10_000),
+          () -> {
+            ServerProcess leader = cluster.drawLeader().getServer();
+            leader.thread.execute(() -> leader.shard.submitCommand(command, result -> {}));
+          });
+    }
     thread.schedule(
         COMMAND_TIMEOUT_MILLIS,
         () ->

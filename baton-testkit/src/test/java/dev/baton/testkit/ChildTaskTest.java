@@ -26,6 +26,7 @@ import dev.baton.sdk.plan.PlanTask;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -325,6 +326,29 @@ class ChildTaskTest extends EnvironmentFixture {
 
     assertThat(task.getState()).isEqualTo(TASK_STATE_SUSPENDED);
     assertThat(task.getReason()).contains("limit of 8 levels");
+  }
+
+  @Test
+  void refusesChildrenBeyondTheFanOutLimit() {
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              context.awaitAll(
+                  IntStream.range(0, 320)
+                      .mapToObj(
+                          index ->
+                              context.startChildTask(
+                                  "part-" + index,
+                                  ChildTask.of(
+                                      index == 0 ? "test" : "type-without-worker",
+                                      input,
+                                      Void.class)))
+                      .toList());
+              return input;
+            });
+
+    assertThat(task.getChild("part-0").getState()).isEqualTo(TASK_STATE_SUSPENDED);
+    assertThat(task.getChild("part-0").getReason()).contains("would be 102400", "limit of 100000");
   }
 
   @Test

@@ -5,12 +5,19 @@ import dev.baton.protocol.AcknowledgeMessages;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.DeliverMessages;
+import dev.baton.protocol.DeliveryStamp;
 import dev.baton.protocol.MessageAcknowledgement;
 import dev.baton.protocol.OutboundMessage;
+import java.util.Comparator;
 import java.util.function.Function;
 
 /** Applies both ends of the path between shards. See {@link dev.baton.core.state.MessageOutbox}. */
 final class MessageApplier {
+  private static final Comparator<DeliveryStamp> STAMP_ORDER =
+      Comparator.comparingLong(DeliveryStamp::getTimeMillis)
+          .thenComparingLong(DeliveryStamp::getTerm)
+          .thenComparingLong(DeliveryStamp::getAttempt);
+
   private final ShardState state;
   private final ChildApplier children;
   private final Function<Command, CommandResult> commandApplier;
@@ -24,6 +31,11 @@ final class MessageApplier {
 
   /** With any result but OK, the sender repeats the whole batch. */
   CommandResult applyDelivery(DeliverMessages batch) {
+    DeliveryStamp lastStamp = state.getRecord().getDeliveryStampsMap().get(batch.getSourceShard());
+    if (lastStamp != null && STAMP_ORDER.compare(batch.getStamp(), lastStamp) <= 0) {
+      return CommandResults.STALE;
+    }
+    state.editRecord().putDeliveryStamps(batch.getSourceShard(), batch.getStamp());
     CommandResult.Builder result = CommandResults.OK.toBuilder();
     for (Command command : batch.getCommandsList()) {
       result.addParts(commandApplier.apply(command));

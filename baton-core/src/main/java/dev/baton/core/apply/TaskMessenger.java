@@ -71,8 +71,18 @@ final class TaskMessenger {
     return !task.isFinished() || task.isRetainedByParent();
   }
 
+  /** Returns the {@code fan_out} of the children among {@code newSteps}, or 0 if there are none. */
+  static long computeFanOut(Task task, List<StepView> newSteps) {
+    int childCount = 0;
+    for (int index = 0; index < newSteps.size(); index++) {
+      StepView step = newSteps.get(index);
+      childCount += step.kind == STEP_KIND_CHILD && !step.isCompensation ? 1 : 0;
+    }
+    return childCount == 0 ? 0 : (long) getFanOut(task) * (task.getOpenStepCount() + childCount);
+  }
+
   /** Opens a child step or a step that sends a signal. */
-  void openStep(Task task, StepDefinition definition, OpenStepRecord.Builder record) {
+  void openStep(Task task, StepDefinition definition, OpenStepRecord.Builder record, long fanOut) {
     if (definition.getKind() == STEP_KIND_SEND_SIGNAL) {
       sendSignal(state.getSteps().createStep(task, record.build()), definition);
       return;
@@ -84,7 +94,7 @@ final class TaskMessenger {
     }
     OpenStep step = state.getSteps().createStep(task, record.build());
     if (definition.hasChild()) {
-      StartTask start = buildStart(step, definition);
+      StartTask start = buildStart(step, definition, Math.max(getFanOut(task), (int) fanOut));
       state
           .getAttachments()
           .putValue(task, StateKeys.encodeChildStartKey(step), start.toByteArray());
@@ -261,13 +271,14 @@ final class TaskMessenger {
     sendReport(report);
   }
 
-  private StartTask buildStart(OpenStep step, StepDefinition definition) {
+  private StartTask buildStart(OpenStep step, StepDefinition definition, int fanOut) {
     Task task = step.getTask();
     ParentLink.Builder link =
         buildLink(task)
             .setStepIndex(step.getIndex())
             .setScheduledAtMillis(state.getCalendarMillis())
             .setDepth(task.getAncestorCount() + 1)
+            .setFanOut(fanOut)
             .setMayHaveStarted(
                 !DataLosses.listHoldingLosses(
                         state, task, STEP_KIND_EFFECT, DataLosses.NEW_STEP_INDEX)
@@ -313,6 +324,11 @@ final class TaskMessenger {
                     signal.getTaskId(), Command.newBuilder().setSignalTask(signal))
                 .setStep(step.buildId())
                 .build());
+  }
+
+  private static int getFanOut(Task task) {
+    ParentLink parent = task.findParent();
+    return parent == null ? 1 : parent.getFanOut();
   }
 
   private static boolean hasRetainedChildren(Task task) {

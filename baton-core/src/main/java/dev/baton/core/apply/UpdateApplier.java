@@ -102,10 +102,11 @@ final class UpdateApplier {
       steps.invalidateExecution(task);
       return CommandResults.STALE;
     }
+    long fanOut = TaskMessenger.computeFanOut(task, update.steps);
     String refusal =
         command.getIsRefusal() && !state.isFormat3()
             ? changes.getStateChange().getReason()
-            : findLimitError(task, update);
+            : findLimitError(task, update, fanOut);
     if (refusal != null) {
       refuseUpdate(task, update.parseMessage(), refusal);
       return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", refusal);
@@ -126,7 +127,7 @@ final class UpdateApplier {
     }
     long timerStartMillis = computeTimerStartMillis(task, update);
     for (StepView step : update.steps) {
-      scheduleStep(task, update.task, step, timerStartMillis);
+      scheduleStep(task, update.task, step, timerStartMillis, fanOut);
     }
     Map<Integer, Integer> consumedSignals =
         state.isFormat3() ? Map.of() : signals.deliverQueuedSignals(task, update.steps);
@@ -160,7 +161,11 @@ final class UpdateApplier {
         task.getGroup().getEpoch());
   }
 
-  private @Nullable String findLimitError(Task task, UpdateView update) {
+  private @Nullable String findLimitError(Task task, UpdateView update, long fanOut) {
+    if (fanOut > Limits.MAX_FAN_OUT) {
+      return "The task's open steps, multiplied by those of its ancestors, would be %d and exceed the limit of %d for starting children."
+          .formatted(fanOut, Limits.MAX_FAN_OUT);
+    }
 
     if (!update.getLabels().isEmpty()
         && Sets.union(task.getLabels().keySet(), update.getLabels().keySet()).size()
@@ -244,7 +249,7 @@ final class UpdateApplier {
   }
 
   private void scheduleStep(
-      Task task, TaskKey taskKey, StepView definition, long timerStartMillis) {
+      Task task, TaskKey taskKey, StepView definition, long timerStartMillis, long fanOut) {
     int stepIndex = task.getProgress().getStepCount();
     state.getTasks().editProgress(task).setStepCount(stepIndex + 1);
     Slice effectKey = deriveEffectKey(task, taskKey, stepIndex, definition);
@@ -278,7 +283,8 @@ final class UpdateApplier {
       messenger.openStep(
           task,
           definition.parseMessage(),
-          finishRecord(record, definition).parseMessage(OpenStepRecord.parser()).toBuilder());
+          finishRecord(record, definition).parseMessage(OpenStepRecord.parser()).toBuilder(),
+          fanOut);
     } else {
       state.getSteps().createStep(task, stepIndex, finishRecord(record, definition));
     }

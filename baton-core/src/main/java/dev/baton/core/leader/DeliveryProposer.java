@@ -20,7 +20,7 @@ record DeliveryProposer(LeaderContext context, GroupAssigner assigner, CallDispa
   }
 
   void proposeDelivery(DeliverMessages batch, Consumer<CommandResult> callback) {
-    DeliverMessages.Builder versioned = DeliverMessages.newBuilder();
+    DeliverMessages.Builder versioned = batch.toBuilder().clearCommands();
     List<String> revokedTaskIds = new ArrayList<>();
     for (Command command : batch.getCommandsList()) {
       versioned.addCommands(command.hasStartTask() ? assigner.selectVersion(command) : command);

@@ -47,6 +47,7 @@ final class MessageSender {
 
   private final LeaderContext context;
   private long lastQueuedSequence;
+  private long attemptCount;
 
   MessageSender(LeaderContext context) {
     this.context = context;
@@ -77,7 +78,13 @@ final class MessageSender {
   }
 
   private void sendBatch(Target target, long nowNanos) {
-    DeliverMessages.Builder batch = DeliverMessages.newBuilder();
+    DeliverMessages.Builder batch =
+        DeliverMessages.newBuilder().setSourceShard(context.settings().shard());
+    batch
+        .getStampBuilder()
+        .setTimeMillis(context.state().getTimeMillis())
+        .setTerm(context.term())
+        .setAttempt(++attemptCount);
     int sizeBytes = 0;
     for (long sequence : target.sequences) {
       Command command = context.state().getOutbox().readMessage(sequence).getCommand();
