@@ -32,6 +32,9 @@ final class Peer {
   /** The caller's policy finds this server too slow to lead. */
   boolean isDistrusted;
 
+  /** The caller knows that this server's host is alive, and that only its process is silent. */
+  boolean isPaused;
+
   private final String name;
   private final ServerContext server;
   private final List<Message> messages = new ArrayList<>();
@@ -115,12 +118,15 @@ final class Peer {
   /** Applies the timeouts, and returns whether the health changed. */
   boolean updateHealth() {
     Health previousHealth = health;
-    if (isSilentFor(server.options.failureTimeoutMillis())) {
+    if (isSilentFor(server.options.failureTimeoutMillis(), isPaused)) {
       health = Health.FAILED;
       server.sincePeerFailure.restart();
     } else {
+      // A failed host can look paused for a moment, which must not delay the pre-votes.
       health =
-          isSilentFor(server.options.suspicionTimeoutMillis()) ? Health.SUSPECTED : Health.ALIVE;
+          isSilentFor(server.options.suspicionTimeoutMillis(), /* isKnownPause= */ false)
+              ? Health.SUSPECTED
+              : Health.ALIVE;
     }
     return health != previousHealth;
   }
@@ -175,17 +181,17 @@ final class Peer {
    * An election costs about as much as such a pause, and its load causes the next one. See
    * journal/bugs/K49-elections.md.
    */
-  private long getTimeoutExtensionMillis() {
-    return hasPausedRepeatedly && !sincePause.isDue(PAUSE_RETENTION_MILLIS)
+  private long getTimeoutExtensionMillis(boolean isKnownPause) {
+    return isKnownPause || (hasPausedRepeatedly && !sincePause.isDue(PAUSE_RETENTION_MILLIS))
         ? (MAX_PAUSE_FACTOR - 1) * server.options.failureTimeoutMillis()
         : 0;
   }
 
-  private boolean isSilentFor(long baseTimeoutMillis) {
+  private boolean isSilentFor(long baseTimeoutMillis, boolean isKnownPause) {
     long timeoutMillis =
-        isRegular
+        isRegular && !isKnownPause
             ? shortenTimeout(baseTimeoutMillis)
-            : baseTimeoutMillis + getTimeoutExtensionMillis();
+            : baseTimeoutMillis + getTimeoutExtensionMillis(isKnownPause);
     // An echo suffers the jitter and loss of both directions, so its timeout is longer.
     return sinceReceipt.hasReached(timeoutMillis)
         || sinceEcho.hasReached(timeoutMillis + server.options.failureTimeoutMillis());

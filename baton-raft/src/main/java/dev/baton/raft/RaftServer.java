@@ -120,6 +120,14 @@ public final class RaftServer {
     return context.getPeer(peerName).hasFailed();
   }
 
+  /**
+   * While {@code isPaused}, {@code peerName} gets three failure timeouts, from the next tick
+   * on.
+   */
+  public void setPaused(String peerName, boolean isPaused) {
+    context.getPeer(peerName).isPaused = isPaused;
+  }
+
   /** Sets the time of the next proposals. Unlike {@link #tick}, it visits no replica. */
   public void advanceTime(long nowMillis) {
     context.advanceTime(nowMillis);

@@ -151,6 +151,12 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         : route.getSilenceDuration();
   }
 
+  @Override
+  public boolean isPaused(String nodeName) {
+    Peer peer = peers.get(nodeName);
+    return peer != null && peer.isPaused();
+  }
+
   /** Returns whether requests to {@code nodeName} currently pass through another server. */
   public boolean isRelayed(String nodeName) {
     Route route = routes.get(nodeName);

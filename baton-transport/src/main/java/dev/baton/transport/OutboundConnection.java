@@ -11,6 +11,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -38,6 +39,10 @@ final class OutboundConnection {
   private static final int SILENCE_TIMEOUT_TICKS = 15;
   private static final int HANDSHAKE_TIMEOUT_TICKS = 50;
   private static final int IDLE_KEEPALIVE_TICKS = 50;
+
+  /** Exceeds two ticks, but ends before a peer's shortest failure timeout. */
+  private static final long PAUSE_EVIDENCE_MILLIS = 250;
+
   private static final int CONNECT_TIMEOUT_MILLIS = 700;
   private static final long MAX_QUEUED_BYTES = 32 << 20;
   private static final int MAX_PENDING_COUNT = 1 << 16;
@@ -56,6 +61,7 @@ final class OutboundConnection {
   private @Nullable Channel channel;
   private volatile boolean established;
   private volatile int silentTicks;
+  private volatile long pausedUntilNanos = Peer.NEVER_NANOS;
   private int idleTicks;
   private boolean hasUnansweredMessage;
   private volatile long lastReadNanos = Peer.NEVER_NANOS;
@@ -85,6 +91,11 @@ final class OutboundConnection {
 
   boolean isResponsive() {
     return established && silentTicks <= UNRESPONSIVE_TICKS;
+  }
+
+  /** See {@link PeerTransport#isPaused}. It is measured only on the control lane. */
+  boolean isPeerPaused() {
+    return established && System.nanoTime() - pausedUntilNanos < 0;
   }
 
   long getLastReadNanos() {
@@ -172,6 +183,13 @@ final class OutboundConnection {
     boolean expectsInput = !established || hasUnansweredMessage || pendingRequests.getCount() > 0;
     if (lane != Lane.CONTROL && ++idleTicks <= (expectsInput ? 1 : IDLE_KEEPALIVE_TICKS)) {
       return;
+    }
+    if (lane == Lane.CONTROL
+        && silentTicks > 0
+        && channel instanceof EpollSocketChannel socket
+        && socket.isActive()) {
+      long remainingMillis = PAUSE_EVIDENCE_MILLIS - socket.tcpInfo().lastAckRecv();
+      pausedUntilNanos = System.nanoTime() + Duration.ofMillis(remainingMillis).toNanos();
     }
     int timeoutTicks = established ? SILENCE_TIMEOUT_TICKS : HANDSHAKE_TIMEOUT_TICKS;
     int tickCount = silentTicks + 1;

@@ -64,6 +64,10 @@ final class Peer {
         && allConnections.stream().allMatch(OutboundConnection::isEstablished);
   }
 
+  boolean isPaused() {
+    return controlConnection.isPeerPaused();
+  }
+
   long getSilenceNanos() {
     long nowNanos = System.nanoTime();
     long silenceNanos = Long.MAX_VALUE;

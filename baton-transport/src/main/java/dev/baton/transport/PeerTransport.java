@@ -46,4 +46,12 @@ public interface PeerTransport {
 
   /** Returns the time since {@code nodeName} last answered, directly or through another server. */
   Duration getSilenceDuration(String nodeName);
+
+  /**
+   * Returns whether the process of {@code nodeName} is silent while its host still acknowledges
+   * packets, as in a garbage collection. A transport that cannot tell returns false.
+   */
+  default boolean isPaused(String nodeName) {
+    return false;
+  }
 }

@@ -25,6 +25,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,6 +105,20 @@ class NettyPeerTransportTest {
     links.get("a", "b").unblockTraffic();
 
     waitUntilReachable();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void reportsPauseOnlyWhileSilentPeersHostAcknowledgesPackets() throws IOException {
+    startCluster("a", "b");
+    NettyPeerTransport transport = transports.get("a");
+
+    // The proxy's kernel acknowledges what the proxy no longer reads.
+    links.get("a", "b").blockRequests();
+    await().pollInterval(Duration.ofMillis(10)).until(() -> transport.isPaused("b"));
+
+    links.get("a", "b").close();
+    await().until(() -> !transport.isPaused("b"));
   }
 
   @Test

@@ -260,6 +260,7 @@ public final class RaftLoop implements Executor, Closeable {
   private void runTick() {
     long nowMillis = getNowMillis();
     isDiskStalled = log.isStalled();
+    sender.getPeerNames().forEach(name -> server.setPaused(name, transport.isPaused(name)));
     server.tick(nowMillis);
     sender.getPeerNames().forEach(this::logPeerHealth);
     runForAllNodes(RaftNode::handleTick);

@@ -141,6 +141,11 @@ public final class SimulatedServer {
     runInput(() -> getRaft().setDistrusted(peer.name, isDistrusted));
   }
 
+  /** Tells this server that the host of the silent {@code peer} is alive. */
+  void reportPause(SimulatedServer peer) {
+    runInput(() -> getRaft().setPaused(peer.name, true));
+  }
+
   /** Runs {@code input} on the server's thread. A flush follows the inputs of this millisecond. */
   public void runInput(Runnable input) {
     if (isPaused) {

@@ -155,6 +155,31 @@ class TakeoverTest {
   }
 
   @Test
+  void keepsLeaderThroughPauseOfOneSecondThatItsHostReveals() {
+    pauseLeaderOnLiveHost();
+    cluster.scheduler.runFor(800);
+    a.setPaused(false);
+    cluster.scheduler.runFor(2_000);
+
+    assertThat(cluster.getElectionCount()).isEqualTo(initialElectionCount);
+  }
+
+  @Test
+  void replacesLeaderWhosePauseOutlastsTheLongerTimeout() {
+    pauseLeaderOnLiveHost();
+
+    assertThat(fixture.waitUntil(() -> fixture.isLeaderOfAllShards(b)))
+        .isLessThanOrEqualTo(20 + 1_200 - 200 + 80 + 15);
+  }
+
+  private void pauseLeaderOnLiveHost() {
+    a.setPaused(true);
+    cluster.scheduler.runFor(200);
+    b.reportPause(a);
+    c.reportPause(a);
+  }
+
+  @Test
   void pauseOfAllServersIsNoFailure() {
     cluster.servers.forEach(server -> server.setPaused(true));
     cluster.scheduler.runFor(5_000);
