@@ -47,6 +47,8 @@ record Bottleneck(
 
   static final double SATURATED_UTILIZATION = 0.9;
 
+  private static final double BUSY_UTILIZATION = 0.6;
+
   /** A region may be a continent away from a provider. */
   static final int MAX_USUAL_PATH_MILLIS = 500;
 
@@ -80,7 +82,7 @@ record Bottleneck(
     }
     return List.of(
             findSlowPath(server, peers),
-            findDelay(server, computeMedianDelayMillis(receivers)),
+            findDelay(server, receivers),
             findSaturation(server, receivers))
         .stream()
         .flatMap(Optional::stream)
@@ -115,17 +117,19 @@ record Bottleneck(
     return Optional.empty();
   }
 
-  private static Optional<Bottleneck> findDelay(ServerState server, long peerMillis) {
+  private static Optional<Bottleneck> findDelay(ServerState server, List<ServerState> peers) {
+    long peerMillis = computeMedianDelayMillis(peers);
     ServerLoad load = server.getLoad();
     long threadMillis = server.computeThreadDelayMillis(RECENT);
     long commitMillis = server.computeCommitDelayMillis(RECENT);
     long diskMillis = RECENT.applyAsInt(load.getDisk());
     long workerMillis = server.computeWorkerDelayMillis(RECENT);
     long millis = server.computeCallDelayMillis(RECENT);
-    if (server.getUtilization() >= SATURATED_UTILIZATION) {
-      // Only the part that the saturation does not explain. A commit passes each thread twice.
-      millis = Math.max(diskMillis, commitMillis) - 2 * threadMillis;
-      workerMillis = 0;
+    boolean isSaturated = server.getUtilization() >= SATURATED_UTILIZATION;
+    if (isSaturated || isClusterBusy(server, peers)) {
+      // Only the part that the load does not explain. A commit passes each thread twice.
+      workerMillis = isSaturated ? 0 : workerMillis;
+      millis = Math.max(0, Math.max(diskMillis, commitMillis) - 2 * threadMillis) + workerMillis;
     }
     if (!isExcessive(millis, peerMillis)) {
       return Optional.empty();
@@ -155,6 +159,22 @@ record Bottleneck(
             server.computeCallDelayMillis(STANDING) >= MIN_CURRENT_MILLIS,
             kind.isQueue() && millis < SEVERE_MILLIS ? server.getLeaderCount() / 2 : 0,
             computeSuccessorUtilization(millis)));
+  }
+
+  /** Threads saturate before all cores do, and a successor's threads would too. */
+  private static boolean isClusterBusy(ServerState server, List<ServerState> peers) {
+    return 2 * peers.stream().filter(Bottleneck::isBusy).count() >= peers.size()
+        && (server.getUtilization() >= BUSY_UTILIZATION
+            || peers.stream().allMatch(Bottleneck::hasQueue));
+  }
+
+  private static boolean isBusy(ServerState server) {
+    return server.getUtilization() >= BUSY_UTILIZATION || hasQueue(server);
+  }
+
+  /** The CPU use understates the load where a host withholds the cores for short periods. */
+  private static boolean hasQueue(ServerState server) {
+    return RECENT.applyAsInt(server.getLoad().getShardThreads()) >= MIN_SATURATED_MILLIS;
   }
 
   private static Optional<Bottleneck> findSaturation(ServerState server, List<ServerState> peers) {

@@ -44,6 +44,7 @@ final class SimulatedServer {
   double clientCores;
 
   double workerCallsPerSecond = Double.POSITIVE_INFINITY;
+  int threadDelayMillis;
   int workerDelayMillis;
   int linkDelayMillis;
   int diskDelayMillis;
@@ -100,7 +101,8 @@ final class SimulatedServer {
             MIN_ADMITTED_SHARE,
             1);
 
-    double threadMillis = 1_000 * backlogSeconds + 30 * Math.pow(utilization, 8);
+    double threadMillis =
+        threadDelayMillis + 1_000 * backlogSeconds + 30 * Math.pow(utilization, 8);
     double jitterMillis = 30 * noise * random.nextExponential();
     double journalMillis = threadMillis + linkDelayMillis + diskDelayMillis + jitterMillis;
     double workerMillis = 1_000 * workerBacklogSeconds + workerDelayMillis;

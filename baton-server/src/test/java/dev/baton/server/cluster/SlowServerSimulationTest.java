@@ -165,6 +165,18 @@ class SlowServerSimulationTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0.75, 0", "0.4, 100"})
+  void movesNothingForOneSaturatedThreadWhilePeersAreBusy(double load, int peerDelayMillis) {
+    PlacementSimulation cluster = startCluster(1, 24, load, 1);
+    cluster.listServers().forEach(server -> server.threadDelayMillis = peerDelayMillis);
+
+    cluster.getServer("b1").threadDelayMillis = 600;
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.getHandoverCount()).isZero();
+  }
+
+  @ParameterizedTest
   @ValueSource(doubles = {0.01, 0.75})
   void movesNothingForJitterAndPauses(double load) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
