@@ -2,6 +2,7 @@ package dev.baton.core;
 
 import static dev.baton.core.RecordingGateway.DEDUPLICATING;
 import static dev.baton.core.RecordingGateway.PLAIN;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -114,6 +115,33 @@ class BacklogPacingTest extends ShardFixture {
     runSeconds(63);
 
     assertThat(gateway.calls).hasSize(BACKLOG_COUNT);
+  }
+
+  @Test
+  void servesTheYoungestTaskWhileOlderOnesKeepTheBacklogFull() {
+    createCallBacklog();
+    String youngestId = "task-" + (BACKLOG_COUNT - 1);
+
+    // Unlike new calls, retries do not raise the guaranteed rate.
+    for (int tick = 0, index = 0; tick < 900; tick++) {
+      for (; index < gateway.calls.size(); index++) {
+        gateway.calls.get(index).completeWith(ATTEMPT_STATUS_NOT_SENT);
+      }
+      runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(listCallingTaskIds()).contains(youngestId);
+  }
+
+  @Test
+  void refusesStartsOnlyWhileOverloadKeepsTimersLate() {
+    createTimerBacklog();
+    allowance = Allowance.UNLIMITED.withCpuRatio(1).withMeanDelayMillis(150);
+    advanceClock(Duration.ofMinutes(2));
+
+    assertThat(super.startTask("refused")).isEqualTo(ResultCode.RESULT_CODE_OVERLOADED);
+    allowance = SPARE_CPU;
+    assertThat(super.startTask("admitted")).isEqualTo(ResultCode.RESULT_CODE_OK);
   }
 
   @Test

@@ -11,7 +11,6 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import dev.baton.core.Shard;
 import dev.baton.core.admission.AdmissionController;
-import dev.baton.core.admission.WorkClass;
 import dev.baton.core.port.MinimumCommitLatency;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
@@ -413,7 +412,7 @@ public final class BatonServer implements Closeable {
         Suppliers.memoizeWithExpiration(loadMonitor::getLoad, LOAD_EXCHANGE_INTERVAL);
     Supplier<String> overloadCause =
         Suppliers.memoizeWithExpiration(
-            () -> admission.getAllowance().findLimitingCause(WorkClass.START).orElse(""),
+            () -> admission.findLimitingCause(System.nanoTime()).orElse(""),
             LOAD_EXCHANGE_INTERVAL);
     return () ->
         balancer

@@ -1,10 +1,12 @@
 package dev.baton.core.admission;
 
 import dev.baton.protocol.ServerLoad;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ public final class AdmissionController {
   private final Map<ThrottleKey, ForwardingThrottle> throttles = new HashMap<>();
   private final Map<WorkClass, ShareSampler> samplers = new EnumMap<>(WorkClass.class);
   private final ShareSampler forwardedReadSampler = new ShareSampler();
+  private final DecayingRate refusedStarts = new DecayingRate(Duration.ofSeconds(1));
   private final AtomicLong pendingBytes = new AtomicLong();
   private volatile @Nullable Pressure exhaustedStorage;
   private volatile Allowance allowance = Allowance.UNLIMITED;
@@ -52,13 +55,13 @@ public final class AdmissionController {
   /** Recomputes the allowance. The delays are standing ones, so a burst or a pause is no load. */
   public void updateLoad(ServerLoad load) {
     long httpMillis = load.getHttp().getStandingMillis();
+    var cluster = new ClusterDelay(load, peerLoads);
     Pressure storage = exhaustedStorage;
     Allowance updated =
         Allowance.UNLIMITED
-            .withBacklogGrowthLimit(BacklogGrowth.computeLimit(load, peerLoads))
-            .withCpuRatio(
-                (double) load.getCpuUsedMillicores()
-                    / Math.max(1, load.getCpuAvailableMillicores()))
+            .withBacklogGrowthLimit(BacklogGrowth.computeLimit(cluster))
+            .withMeanDelayMillis(cluster.computeMeanMillis())
+            .withCpuRatio(ClusterDelay.computeCpuRatio(load))
             .withPressure(Resource.HTTP_THREADS, Math.min(httpMillis, MAX_HTTP_MILLIS_FOR_SHARDS))
             .withPressure(Resource.SHARD_THREADS, load.getShardThreads().getStandingMillis())
             .withPressure(Resource.RAFT_THREAD, load.getRaft().getStandingMillis())
@@ -142,6 +145,17 @@ public final class AdmissionController {
     if (throttle != null) {
       throttle.recordResult(refusal, nowNanos);
     }
+    if (workClass == WorkClass.START && refusal != null) {
+      refusedStarts.recordEvent(nowNanos);
+    }
+  }
+
+  /** Describes why this server limits starts, if it does. */
+  public synchronized Optional<String> findLimitingCause(long nowNanos) {
+    // A mean delay without refusals is only a pause.
+    return refusedStarts.getRatePerSecond(nowNanos) > 1
+        ? allowance.findSurgeCause(WorkClass.START)
+        : allowance.findLimitingCause(WorkClass.START);
   }
 
   /** Returns whether requests wait so long that their refusals will soon be too late. */

@@ -13,6 +13,7 @@ public final class Allowance {
       new Allowance(
           Arrays.stream(CLASSES).map(unused -> Pressure.NONE).toArray(Pressure[]::new),
           0,
+          0,
           BacklogGrowth.MAX_FACTOR);
 
   /** A saturated CPU proves no overload: compilers use it, and batches grow with the load. */
@@ -22,16 +23,22 @@ public final class Allowance {
   private static final double GROWTH_GAIN_PER_SPARE_CPU = 2;
 
   private static final double MIN_CPU_RATIO = 0.01;
-  private static final double SATURATED_CPU_RATIO = 0.9;
+  static final double SATURATED_CPU_RATIO = 0.85;
+
+  /** A mean delay of this much would be a pressure of 1. */
+  private static final double MEAN_DELAY_LIMIT_MILLIS = 450;
 
   /** The highest pressure on each class, by its ordinal. */
   private final Pressure[] pressures;
 
   private final double cpuRatio;
 
+  private final long meanDelayMillis;
   private final double backlogGrowthLimit;
 
-  private Allowance(Pressure[] pressures, double cpuRatio, double backlogGrowthLimit) {
+  private Allowance(
+      Pressure[] pressures, double cpuRatio, long meanDelayMillis, double backlogGrowthLimit) {
+    this.meanDelayMillis = meanDelayMillis;
     this.backlogGrowthLimit = backlogGrowthLimit;
     this.pressures = pressures;
     this.cpuRatio = cpuRatio;
@@ -50,7 +57,9 @@ public final class Allowance {
         raised[workClass.ordinal()] = new Pressure(resource, value);
       }
     }
-    return raised == null ? this : new Allowance(raised, cpuRatio, backlogGrowthLimit);
+    return raised == null
+        ? this
+        : new Allowance(raised, cpuRatio, meanDelayMillis, backlogGrowthLimit);
   }
 
   /**
@@ -58,12 +67,20 @@ public final class Allowance {
    * of a surge. It must be set before the pressures.
    */
   public Allowance withCpuRatio(double newCpuRatio) {
-    return new Allowance(pressures, newCpuRatio, backlogGrowthLimit);
+    return new Allowance(pressures, newCpuRatio, meanDelayMillis, backlogGrowthLimit);
   }
 
   /** {@code limit} is from {@link BacklogGrowth}, and concerns only a {@link BacklogPacer}. */
   public Allowance withBacklogGrowthLimit(double limit) {
-    return new Allowance(pressures, cpuRatio, limit);
+    return new Allowance(pressures, cpuRatio, meanDelayMillis, limit);
+  }
+
+  /**
+   * {@code millis} is from {@link ClusterDelay}. It rises before a standing queue forms, but also
+   * after a pause, so it limits only surges and no class's usual rate.
+   */
+  public Allowance withMeanDelayMillis(long millis) {
+    return new Allowance(pressures, cpuRatio, millis, backlogGrowthLimit);
   }
 
   double getBacklogGrowthLimit() {
@@ -89,7 +106,10 @@ public final class Allowance {
    * at the class's target pressure, 0 at twice that, and rises with the spare CPU below it.
    */
   public double getGrowthFactor(WorkClass workClass) {
-    double headroom = 1 - getRatio(workClass) / workClass.getSurgeTargetRatio();
+    double headroom =
+        1
+            - Math.max(getRatio(workClass), getMeanRatio(workClass))
+                / workClass.getSurgeTargetRatio();
     if (headroom <= 0) {
       return Math.max(0, 1 + headroom);
     }
@@ -113,7 +133,14 @@ public final class Allowance {
   }
 
   String describeCause(WorkClass workClass) {
-    return findLimitingCause(workClass).orElse("their rate is far above the usual one");
+    return findSurgeCause(workClass).orElse("their rate is far above the usual one");
+  }
+
+  /** As {@link #findLimitingCause}, and includes the mean delay. */
+  Optional<String> findSurgeCause(WorkClass workClass) {
+    return !isAboveTarget(workClass) && getMeanRatio(workClass) >= workClass.getSurgeTargetRatio()
+        ? Optional.of("busy servers delay calls by " + meanDelayMillis + " ms on average")
+        : findLimitingCause(workClass);
   }
 
   /** Describes the pressure for which a surge of the class must shrink, if there is one. */
@@ -121,6 +148,11 @@ public final class Allowance {
     return isAboveTarget(workClass)
         ? Optional.of(getPressure(workClass).describeCause())
         : Optional.empty();
+  }
+
+  /** Reads cost no other server, and a failed region's reads are a surge on the survivors. */
+  private double getMeanRatio(WorkClass workClass) {
+    return workClass == WorkClass.READ ? 0 : meanDelayMillis / MEAN_DELAY_LIMIT_MILLIS;
   }
 
   private double getRatio(WorkClass workClass) {

@@ -1,7 +1,6 @@
 package dev.baton.core.admission;
 
 import dev.baton.protocol.ServerLoad;
-import java.util.List;
 
 /**
  * Limits the growth of a backlog's rate by the load of the other leaders too. Every replica applies
@@ -13,7 +12,7 @@ import java.util.List;
 final class BacklogGrowth {
   private static final double TARGET_DELAY_MILLIS = 50;
   private static final double MIN_GAIN = 0.25;
-  private static final double GAIN_PER_SPARE_CPU = 2;
+  private static final double GAIN_PER_SPARE_CPU = 1;
   private static final double MIN_CPU_RATIO = 0.01;
 
   /** A server that is slow for another reason must not stop the backlogs of the others. */
@@ -24,20 +23,9 @@ final class BacklogGrowth {
 
   private BacklogGrowth() {}
 
-  /**
-   * Returns the highest multiple of its recent rate that a backlog may have. {@code peerLoads} are
-   * those of the other servers that lead shards. The busiest quarter is ignored in a large cluster,
-   * where a server replicates few of this one's shards.
-   */
-  static double computeLimit(ServerLoad localLoad, List<ServerLoad> peerLoads) {
-    double peerFactor =
-        peerLoads.stream()
-            .mapToDouble(BacklogGrowth::computeFactor)
-            .sorted()
-            .skip(peerLoads.size() / 4)
-            .findFirst()
-            .orElse(MAX_FACTOR);
-    return Math.min(computeFactor(localLoad), peerFactor);
+  /** Returns the highest multiple of its recent rate that a backlog may have. */
+  static double computeLimit(ClusterDelay cluster) {
+    return -cluster.findHighestValue(load -> -computeFactor(load));
   }
 
   private static double computeFactor(ServerLoad load) {
@@ -47,8 +35,7 @@ final class BacklogGrowth {
       double excess = load.getShardThreads().getStandingMillis() / TARGET_DELAY_MILLIS - 1;
       return Math.clamp(1 - excess * MIN_GAIN, MIN_FACTOR, 1);
     }
-    double cpuRatio =
-        (double) load.getCpuUsedMillicores() / Math.max(1, load.getCpuAvailableMillicores());
+    double cpuRatio = ClusterDelay.computeCpuRatio(load);
     double spareCpuMultiple = 1 / Math.max(cpuRatio, MIN_CPU_RATIO) - 1;
     return 1
         + headroom * Math.clamp(GAIN_PER_SPARE_CPU * spareCpuMultiple, MIN_GAIN, MAX_FACTOR - 1);

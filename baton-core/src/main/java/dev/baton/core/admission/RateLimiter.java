@@ -23,6 +23,14 @@ public final class RateLimiter {
 
   private static final double MIN_BURST_COUNT = 32;
 
+  /** Work above the usual rate gets less of the bucket, because all of it may come due at once. */
+  private static final double SURGE_BURST_SECONDS = 0.5;
+
+  private static final double MIN_SURGE_BURST_COUNT = 6;
+
+  /** Exceeds the random variation of a shard's usual rate. */
+  private static final double SURGE_MULTIPLE = 1.5;
+
   /** Lets a rate rise from zero. */
   private static final double MIN_RATE_PER_SECOND = 2;
 
@@ -40,6 +48,9 @@ public final class RateLimiter {
 
   /** Runs on {@link #unlimitedNanos}, so it neither learns a surge nor forgets during one. */
   private final DecayingRate meanRate = new DecayingRate(Duration.ofSeconds(10));
+
+  /** Falls in a takeover by as much as the delayed requests then raise it. */
+  private final DecayingRate shortTermRate = new DecayingRate(Duration.ofSeconds(4));
 
   private double usualPerSecond = MIN_RATE_PER_SECOND;
 
@@ -64,16 +75,18 @@ public final class RateLimiter {
   /** As the other method, for {@code unitCount} units, which must be at most 32. */
   boolean tryAcquire(Allowance allowance, double unitCount, long nowNanos) {
     double elapsedSeconds = advanceTime(nowNanos) / 1e9;
-    double meanPerSecond = meanRate.getRatePerSecond(unlimitedNanos);
     double recentPerSecond = Math.max(MIN_RATE_PER_SECOND, recentRate.getRatePerSecond(nowNanos));
     if (isEnforced(allowance)) {
-      double growthFactor = allowance.getGrowthFactor(workClass);
+      boolean isLearning = unlimitedNanos < LEARNING_PERIOD_NANOS;
+      // A cold server's compiler raises the mean delay whatever is admitted.
+      double growthFactor =
+          (isLearning ? allowance.withMeanDelayMillis(0) : allowance).getGrowthFactor(workClass);
       sustainedPerSecond =
           Math.min(
               recentPerSecond,
               sustainedPerSecond * Math.exp(Math.max(0, growthFactor - 1) * elapsedSeconds));
       // The mean of a stream that began with a flood is no usual rate.
-      double margin = unlimitedNanos < LEARNING_PERIOD_NANOS ? 1 : workClass.getUsualRateMargin();
+      double margin = isLearning ? 1 : workClass.getUsualRateMargin();
       double limitPerSecond =
           Math.max(
               allowance.getShare(workClass) * margin * usualPerSecond,
@@ -83,8 +96,7 @@ public final class RateLimiter {
       sustainedPerSecond = recentPerSecond;
       tokenDeficit = 0;
     }
-    if (allowance.isCutOff(workClass)
-        || tokenDeficit + unitCount > Math.max(MIN_BURST_COUNT, BURST_SECONDS * meanPerSecond)) {
+    if (allowance.isCutOff(workClass) || tokenDeficit + unitCount > computeBurstCount(nowNanos)) {
       remainingLimitedNanos = LIMITED_PERIOD_NANOS;
       return false;
     }
@@ -101,15 +113,28 @@ public final class RateLimiter {
     sustainedPerSecond = Math.max(MIN_RATE_PER_SECOND, recentRate.getRatePerSecond(nowNanos));
   }
 
+  private double computeBurstCount(long nowNanos) {
+    boolean isSurge =
+        workClass == WorkClass.START
+            && shortTermRate.getRatePerSecond(nowNanos) > SURGE_MULTIPLE * usualPerSecond
+            && hasHistory();
+    return isSurge
+        ? Math.max(MIN_SURGE_BURST_COUNT, SURGE_BURST_SECONDS * sustainedPerSecond)
+        : Math.max(MIN_BURST_COUNT, BURST_SECONDS * meanRate.getRatePerSecond(unlimitedNanos));
+  }
+
+  private boolean hasHistory() {
+    return unlimitedNanos >= LEARNING_PERIOD_NANOS && usualPerSecond > 2 * MIN_RATE_PER_SECOND;
+  }
+
   /** Without a history to compare with, only pressure shows that a rate is too high. */
   private boolean isEnforced(Allowance allowance) {
-    return allowance.isAboveTarget(workClass)
-        || remainingLimitedNanos > 0
-        || (unlimitedNanos >= LEARNING_PERIOD_NANOS && usualPerSecond > 2 * MIN_RATE_PER_SECOND);
+    return allowance.isAboveTarget(workClass) || remainingLimitedNanos > 0 || hasHistory();
   }
 
   private void countWork(double unitCount, long nowNanos) {
     recentRate.recordEvents(unitCount, nowNanos);
+    shortTermRate.recordEvents(unitCount, nowNanos);
     if (remainingLimitedNanos == 0) {
       meanRate.recordEvents(unitCount, unlimitedNanos);
     }

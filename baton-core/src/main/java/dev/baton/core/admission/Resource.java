@@ -22,6 +22,7 @@ public enum Resource {
   WORKERS("the workers delay tasks by {} ms", 1_500, BACKLOG),
   WORKERS_OF_TYPE("the workers delay tasks of this type by {} ms", 1_500, START),
   PROVIDER_BACKLOG("the calls that wait for providers are at {}% of their limit", 100, START),
+  LATE_TIMERS("its timers are late by {} ms", 30_000, START),
   QUEUED_COMMANDS("its journal has queued_bytes={}", 4 << 20, START, BACKLOG, SIGNAL, CONTROL),
   PENDING_REQUESTS("its pending requests hold {} bytes", 64 << 20, READ, START, SIGNAL, CONTROL),
   /** HTTP/2 clients interleave their bodies, so of ever more, none would be complete in time. */

@@ -3,11 +3,13 @@ package dev.baton.core.leader;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Iterables;
 import dev.baton.core.admission.Allowance;
 import dev.baton.core.admission.Resource;
 import dev.baton.core.admission.ShardAdmission;
 import dev.baton.core.admission.WorkClass;
 import dev.baton.core.apply.CommandResults;
+import dev.baton.core.state.TimerQueue.Timer;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.TaskSpecification;
@@ -32,6 +34,7 @@ record CommandAdmission(
       allowance =
           allowance
               .withPressure(Resource.WORKERS_OF_TYPE, workers.findQueueingDelayMillis(type.build()))
+              .withPressure(Resource.LATE_TIMERS, measureTimerLatenessMillis())
               .withPressure(
                   Resource.PROVIDER_BACKLOG, reconciliation.getBacklogPercent(task.getType()));
     }
@@ -42,5 +45,20 @@ record CommandAdmission(
             "The leader of shard=%d %s.",
             context.settings().shard(),
             allowance.describeRefusal(WorkClass.classifyCommand(command)));
+  }
+
+  /**
+   * Pacing keeps a backlog of timers out of the threads' queues, whose delay would otherwise stop
+   * the starts. Returns 0 while the backlog's rate may grow, or if the timer is held.
+   */
+  private long measureTimerLatenessMillis() {
+    if (context.getAllowance().getGrowthFactor(WorkClass.BACKLOG) >= 1) {
+      return 0;
+    }
+    long nowMillis = context.clock().getMillis();
+    Timer timer = Iterables.getFirst(context.state().getTimers().listDueTimers(nowMillis), null);
+    return timer == null || context.state().areTimeoutsHeld(timer.getTask())
+        ? 0
+        : nowMillis - timer.getDueAtMillis();
   }
 }

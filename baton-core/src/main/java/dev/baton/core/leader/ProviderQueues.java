@@ -1,6 +1,7 @@
 package dev.baton.core.leader;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.core.admission.Allowance;
 import dev.baton.core.admission.BacklogPacer;
@@ -19,6 +20,9 @@ final class ProviderQueues {
   /** So are the calls that a pause, a takeover or new connections have delayed. */
   private static final long MIN_BACKLOG_MEAN_AGE_MILLIS = 2_000;
 
+  /** Retries and lost ticks can keep the rate below the arrivals, so ranks apply only this long. */
+  private static final long MAX_RANKED_PACING_NANOS = SECONDS.toNanos(30);
+
   final BacklogPacer pacer;
 
   /** Whether the gateway has refused a call in this round. */
@@ -28,6 +32,7 @@ final class ProviderQueues {
   private final List<TicketQueue> callQueues;
   private boolean hasBacklog;
   private boolean hasReleasedCall;
+  private @Nullable Long firstPacerRefusalNanos;
 
   ProviderQueues(long nowNanos) {
     pacer = new BacklogPacer(nowNanos);
@@ -60,9 +65,12 @@ final class ProviderQueues {
   }
 
   /** The pacer's rate exceeds that of new calls, so every rank is served. */
-  void recordPacerRefusal() {
+  void recordPacerRefusal(long nowNanos) {
     hasReleasedCall = false;
-    getQueue(Action.SEND).setFifoOrder(false);
+    if (firstPacerRefusalNanos == null) {
+      firstPacerRefusalNanos = nowNanos;
+    }
+    getQueue(Action.SEND).setFifoOrder(nowNanos - firstPacerRefusalNanos > MAX_RANKED_PACING_NANOS);
   }
 
   void restoreSkippedTasks() {
@@ -85,6 +93,9 @@ final class ProviderQueues {
             ? ticketCount > 0
             : ticketCount > MIN_BACKLOG_COUNT
                 && ageSumMillis > MIN_BACKLOG_MEAN_AGE_MILLIS * ticketCount;
+    if (!hasBacklog) {
+      firstPacerRefusalNanos = null;
+    }
     pacer.setBacklogCount(ticketCount);
     pacer.updateLimit(allowance, hasBacklog, nowNanos);
   }

@@ -264,7 +264,7 @@ final class ReconciliationScheduler {
       return true;
     }
     if (!queues.pacer.canRelease()) {
-      queues.recordPacerRefusal();
+      queues.recordPacerRefusal(context.getNanos());
       return false;
     }
     EffectGateway.Reservation reservation =

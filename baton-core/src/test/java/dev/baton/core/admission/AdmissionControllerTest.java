@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.protocol.ServerLoad;
 import dev.baton.protocol.StageDelay;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class AdmissionControllerTest {
   private static final String LEADER_REFUSAL = "The leader limits new tasks.";
@@ -48,6 +51,26 @@ final class AdmissionControllerTest {
     offerRequests(START, 0, millis -> millis % 10 != 9);
 
     assertThat(offerRequests(START, 0, millis -> millis % 10 != 9)).isEqualTo(1_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"950, true", "200, false"})
+  void stopsSurgeOfStartsForMeanDelayOfPeerOnlyIfItIsBusy(int usedMillicores, boolean isLimited) {
+    controller.setPeerLoads(
+        List.of(
+            ServerLoad.newBuilder()
+                .setCpuUsedMillicores(usedMillicores)
+                .setCpuAvailableMillicores(1_000)
+                .setShardThreads(StageDelay.newBuilder().setMeanMillis(150))
+                .build()));
+    controller.updateLoad(ServerLoad.getDefaultInstance());
+    assertThat(controller.findLimitingCause(nowNanos)).isEmpty();
+
+    offerRequests(START, 0, millis -> false);
+
+    assertThat(controller.getAllowance().getGrowthFactor(START) < 1).isEqualTo(isLimited);
+    assertThat(controller.getAllowance().getShare(START)).isOne();
+    assertThat(controller.findLimitingCause(nowNanos).isPresent()).isEqualTo(isLimited);
   }
 
   @Test

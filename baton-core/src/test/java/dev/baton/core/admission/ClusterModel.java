@@ -86,6 +86,7 @@ final class ClusterModel {
   private final Deque<Integer> recentDelaysMillis = new ArrayDeque<>(Collections.nCopies(10, 0));
   private double capacityPerSecond = BASE_COST_PER_SECOND / 0.75;
   private double queuedCost;
+  private double meanDelayMillis;
   private double cpuRatio = 0.75;
   private int liveTaskCount;
   private int step;
@@ -240,12 +241,14 @@ final class ClusterModel {
   }
 
   private void measureLoad() {
+    meanDelayMillis += (getDelayMillis() - meanDelayMillis) * STEP_MILLIS / 500;
     recentDelaysMillis.remove();
     recentDelaysMillis.add(getDelayMillis());
     controller.updateLoad(
         ServerLoad.newBuilder()
             .setCpuUsedMillicores((int) (1_000 * cpuRatio))
             .setCpuAvailableMillicores(1_000)
+            .setShardThreads(StageDelay.newBuilder().setMeanMillis((int) (meanDelayMillis / 2)))
             .setCommits(
                 StageDelay.newBuilder().setStandingMillis(Collections.min(recentDelaysMillis)))
             .build());

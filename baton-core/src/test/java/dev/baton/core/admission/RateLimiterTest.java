@@ -58,6 +58,17 @@ final class RateLimiterTest {
   }
 
   @Test
+  void limitsOnlyTheSurgeUnderAMeanDelay() {
+    offerWork(USUAL_RATE, 60, BUSY);
+    Allowance delayed = BUSY.withMeanDelayMillis(150);
+
+    offerWork(USUAL_RATE, 10, delayed);
+    assertThat(refusedCount).isZero();
+    offerWork(10 * USUAL_RATE, 5, delayed);
+    assertThat(offerWork(10 * USUAL_RATE, 1, delayed)).isBetween(USUAL_RATE, 3 * USUAL_RATE / 2);
+  }
+
+  @Test
   void doesNotLearnLongSurgeAsUsualRate() {
     offerWork(USUAL_RATE, 60, BUSY);
     offerWork(10 * USUAL_RATE, 600, delayCommits(150));
