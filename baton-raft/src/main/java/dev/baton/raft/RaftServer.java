@@ -121,8 +121,7 @@ public final class RaftServer {
   }
 
   /**
-   * While {@code isPaused}, {@code peerName} gets three failure timeouts, from the next tick
-   * on.
+   * While {@code isPaused}, {@code peerName} gets three failure timeouts, from the next tick on.
    */
   public void setPaused(String peerName, boolean isPaused) {
     context.getPeer(peerName).isPaused = isPaused;
