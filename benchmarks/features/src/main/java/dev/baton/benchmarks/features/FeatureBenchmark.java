@@ -25,7 +25,9 @@ public final class FeatureBenchmark implements Callable<Void> {
     REPLAY,
     LOAD,
     BACKLOG,
-    REPAIR, CHILDREN, WAITS,
+    REPAIR,
+    CHILDREN,
+    WAITS,
     FINISHED,
     LIVE
   }
@@ -63,9 +65,13 @@ public final class FeatureBenchmark implements Callable<Void> {
       description = "repair: the task counts of a bulk action.")
   private List<Integer> bulkTaskCounts = List.of(70, 4_300);
 
-  @Option(names = "--children", split = ",", description = "children: the child counts of a parent.") private List<Integer> childCounts = List.of(1, 100, 1_000);
+  @Option(
+      names = "--children",
+      split = ",",
+      description = "children: the child counts of a parent.")
+  private List<Integer> childCounts = List.of(1, 100, 1_000);
 
-@Option(names = "--waits", split = ",", description = "waits: the numbers of waiting clients.")
+  @Option(names = "--waits", split = ",", description = "waits: the numbers of waiting clients.")
   private List<Integer> waitCounts = List.of(100, 10_000);
 
   @Option(names = "--finished-tasks", split = ",", description = "finished: task counts.")
@@ -135,7 +141,12 @@ public final class FeatureBenchmark implements Callable<Void> {
           benchmark.measureStepCounts(stepCounts);
         }
       }
-      case CHILDREN -> { try (var client = new BatonClient(environment.cluster().createEndpoint("client"))) { new ChildBenchmark(environment, client, repeatCount).measureCounts(childCounts); } } case WAITS -> {
+      case CHILDREN -> {
+        try (var client = new BatonClient(environment.cluster().createEndpoint("client"))) {
+          new ChildBenchmark(environment, client, repeatCount).measureCounts(childCounts);
+        }
+      }
+      case WAITS -> {
         try (var resources = new ResourceScope()) {
           List<BatonClient> clients = new ArrayList<>();
           for (int index = 0; index < environment.cluster().getServers().size(); index++) {

@@ -63,9 +63,11 @@ final class Timings {
         measureOperations(count, Concurrency.THREAD_COUNT, request));
   }
 
-  void recordDuration(String feature, String interfaceName, Object size, long nanos) { recordCell(feature + " | " + interfaceName, size, formatMillis(nanos)); }
+  void recordDuration(String feature, String interfaceName, Object size, long nanos) {
+    recordCell(feature + " | " + interfaceName, size, formatMillis(nanos));
+  }
 
-/** Prints and clears the results. A cell has the median duration and mean CPU time, in ms. */
+  /** Prints and clears the results. A cell has the median duration and mean CPU time, in ms. */
   void flushTable() {
     Set<String> sizes = cells.columnKeySet();
     var table = new StringBuilder("| Feature | Interface | " + String.join(" | ", sizes) + " |\n");
