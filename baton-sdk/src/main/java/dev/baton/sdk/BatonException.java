@@ -17,7 +17,7 @@ public final class BatonException extends RuntimeException {
   private final String code;
   private final String detail;
 
-  BatonException(String code, String detail, @Nullable Throwable cause) {
+  public BatonException(String code, String detail, @Nullable Throwable cause) {
     super(code + ": " + detail, cause);
     this.code = code;
     this.detail = detail;

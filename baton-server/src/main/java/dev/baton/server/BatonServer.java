@@ -23,6 +23,7 @@ import dev.baton.protocol.NodeStatus;
 import dev.baton.protocol.ServerLoad;
 import dev.baton.replica.Journal;
 import dev.baton.replica.JournalOptions;
+import dev.baton.server.backup.BackupBackend;
 import dev.baton.server.cluster.CapacityRecorder;
 import dev.baton.server.cluster.ClusterDirectory;
 import dev.baton.server.cluster.LeaderBalancer;
@@ -224,6 +225,10 @@ public final class BatonServer implements Closeable {
                 monitor,
                 membershipClient,
                 new DataLossChannel(transport, membership, journal),
+                new BackupBackend(
+                    membership::getPlacement,
+                    directory::listReachableReplicas,
+                    journal.getBackupService()::sendRequest),
                 gateway,
                 requireNonNullElse(tracer, StartTracer.NONE),
                 workers,

@@ -97,6 +97,7 @@ class HttpListenerTest {
             /* monitor= */ null,
             /* membership= */ null,
             /* lossAcceptor= */ null,
+            /* backup= */ null,
             /* gateway= */ null,
             StartTracer.NONE,
             workers,

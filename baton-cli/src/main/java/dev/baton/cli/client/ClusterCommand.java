@@ -43,6 +43,11 @@ import picocli.CommandLine.Spec;
       NodeCommand.Remove.class,
       RegionCommand.Evacuate.class,
       RegionCommand.Restore.class,
+      BackupCommand.Backup.class,
+      BackupCommand.ListBackups.class,
+      BackupCommand.Verify.class,
+      BackupCommand.Restore.class,
+      ReconcileCommand.class,
     })
 public final class ClusterCommand {
   @Spec private CommandSpec command;
@@ -83,7 +88,8 @@ public final class ClusterCommand {
               names = "--role",
               required = true,
               paramLabel = "ROLE",
-              description = "client, worker, webhook, metrics, observer, viewer or operator.")
+              description =
+                  "client, worker, webhook, metrics, observer, viewer, backup or operator.")
           Role role,
       @Option(names = "--provider", paramLabel = "NAME", description = "For the role webhook.")
           @Nullable String provider,

@@ -29,7 +29,12 @@ public final class ExitCodes {
           "MEMBERSHIP_CONFLICT" ->
           CONFLICT;
       case "UNAUTHENTICATED", "FORBIDDEN" -> ACCESS_DENIED;
-      case BatonException.UNAVAILABLE, "NO_QUORUM", "COMMIT_UNKNOWN", "OVERLOADED" -> UNAVAILABLE;
+      case BatonException.UNAVAILABLE,
+          "NO_QUORUM",
+          "COMMIT_UNKNOWN",
+          "OVERLOADED",
+          "CHECKPOINT_UNAVAILABLE" ->
+          UNAVAILABLE;
       default -> FAILURE;
     };
   }

@@ -156,6 +156,7 @@ public final class StateMachine {
       case SET_PROVIDER_PAUSED -> calls.applyProviderPause(command.getSetProviderPaused());
       case GATEWAY_REPORT -> calls.applyGatewayReport(command.getGatewayReport());
       case UPDATE_MEMBERSHIP -> MembershipApplier.applyUpdate(state, command.getUpdateMembership());
+      case SET_MESSAGES_PAUSED -> messages.applyPause(command.getSetMessagesPaused());
       case DELIVER_MESSAGES -> messages.applyDelivery(command.getDeliverMessages());
       case ACKNOWLEDGE_MESSAGES -> messages.applyAcknowledgements(command.getAcknowledgeMessages());
       case REPORT_CHILD -> children.applyReport(command.getReportChild());

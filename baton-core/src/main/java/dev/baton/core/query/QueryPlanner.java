@@ -90,6 +90,7 @@ public final class QueryPlanner {
         .setHeldTaskCount(state.countHeldTasks())
         .setOutboxMessageCount(state.getOutbox().getMessageCount())
         .setHeldEffectCount(countHeldEffects(state))
+        .setDeliveryCount(state.getRecord().getDeliveryCount())
         .setDataLossSuspected(state.isDataLossSuspected())
         .putAllPausedProviders(state.getRecord().getPausedProvidersMap())
         .build();

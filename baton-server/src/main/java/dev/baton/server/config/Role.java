@@ -14,6 +14,8 @@ public enum Role {
   OBSERVER,
   /** Reads everything and changes nothing. */
   VIEWER,
+  /** Takes backups, which hold every payload. */
+  BACKUP,
   /** Everything except worker sessions. */
   OPERATOR
 }

@@ -2,6 +2,7 @@ package dev.baton.server.http;
 
 import dev.baton.core.admission.AdmissionController;
 import dev.baton.core.port.EffectGateway;
+import dev.baton.server.backup.BackupBackend;
 import dev.baton.server.cluster.ClusterMonitor;
 import dev.baton.server.cluster.LossAcceptor;
 import dev.baton.server.membership.MembershipUpdater;
@@ -22,6 +23,7 @@ public record ApiBackend(
     ClusterMonitor monitor,
     MembershipUpdater membership,
     LossAcceptor lossAcceptor,
+    BackupBackend backup,
     EffectGateway gateway,
     StartTracer startTracer,
     Handler<RoutingContext> workerHandler,

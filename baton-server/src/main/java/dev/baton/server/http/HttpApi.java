@@ -1,6 +1,7 @@
 package dev.baton.server.http;
 
 import dev.baton.server.config.ClusterConfig;
+import dev.baton.server.http.endpoint.BackupEndpoints;
 import dev.baton.server.http.endpoint.BulkTaskEndpoints;
 import dev.baton.server.http.endpoint.ClusterEndpoints;
 import dev.baton.server.http.endpoint.DataLossEndpoints;
@@ -93,6 +94,7 @@ public final class HttpApi {
     routes.addProviderRoutes(reads.providers());
     routes.addMembershipRoutes(new MembershipEndpoints(backend.membership()));
     routes.addDataLossRoutes(new DataLossEndpoints(shards, backend.lossAcceptor()));
+    routes.addBackupRoutes(new BackupEndpoints(config.clusterName(), shards, backend.backup()));
     routes.addServerRoutes(new ClusterEndpoints(config.clusterName(), backend.monitor()), backend);
     StaticFiles.loadFiles().forEach(routes::addStaticFile);
   }

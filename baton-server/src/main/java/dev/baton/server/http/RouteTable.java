@@ -9,6 +9,7 @@ import static dev.baton.protocol.TaskAction.TASK_ACTION_CANCEL;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_RELEASE;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_RETRY;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_TERMINATE;
+import static dev.baton.server.config.Role.BACKUP;
 import static dev.baton.server.config.Role.CLIENT;
 import static dev.baton.server.config.Role.METRICS;
 import static dev.baton.server.config.Role.OBSERVER;
@@ -23,6 +24,7 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import com.google.common.base.Joiner;
 import dev.baton.core.admission.WorkClass;
 import dev.baton.server.config.Role;
+import dev.baton.server.http.endpoint.BackupEndpoints;
 import dev.baton.server.http.endpoint.BulkTaskEndpoints;
 import dev.baton.server.http.endpoint.ClusterEndpoints;
 import dev.baton.server.http.endpoint.DataLossEndpoints;
@@ -60,6 +62,7 @@ final class RouteTable {
   private static final Set<Role> METRICS_READERS =
       immutableEnumSet(METRICS, OBSERVER, VIEWER, OPERATOR);
   private static final Set<Role> OUTCOME_WRITERS = immutableEnumSet(WEBHOOK, OPERATOR);
+  private static final Set<Role> BACKUP_READERS = immutableEnumSet(BACKUP, OPERATOR);
   private static final Set<Role> OPERATORS = immutableEnumSet(OPERATOR);
   private static final Set<Role> WORKERS = immutableEnumSet(WORKER);
 
@@ -156,6 +159,20 @@ final class RouteTable {
   void addDataLossRoutes(DataLossEndpoints losses) {
     addEndpoint(POST, "/v1/cluster/accept-data-loss", OPERATORS, losses::acceptDataLoss);
     addEndpoint(POST, "/v1/cluster/confirm-disks", OPERATORS, losses::confirmDisks);
+  }
+
+  void addBackupRoutes(BackupEndpoints backups) {
+    String checkpointPath = "/v1/backup/nodes/:node/shards/:shard/checkpoints/:checkpoint_id";
+    addEndpoint(GET, "/v1/backup", BACKUP_READERS, _ -> backups.getSources());
+    addEndpoint(POST, "/v1/backup/pause-messages", BACKUP_READERS, backups::pauseMessages);
+    addEndpoint(POST, "/v1/backup/resume-messages", BACKUP_READERS, _ -> backups.resumeMessages());
+    addEndpoint(PUT, checkpointPath, BACKUP_READERS, backups::openCheckpoint);
+    addEndpoint(POST, checkpointPath + "/renew", BACKUP_READERS, backups::renewCheckpoint);
+    addEndpoint(POST, checkpointPath + "/close", BACKUP_READERS, backups::closeCheckpoint);
+    addHandler(
+        GET,
+        checkpointPath + "/files/:file_id",
+        pipeline.createHandler(BACKUP_READERS, READ, backups::readFile));
   }
 
   void addServerRoutes(ClusterEndpoints cluster, ApiBackend backend) {

@@ -90,7 +90,13 @@ public final class ClusterInitializer {
     configText.append(SECURITY_SECTION);
     for (Role role :
         List.of(
-            Role.OPERATOR, Role.VIEWER, Role.OBSERVER, Role.METRICS, Role.CLIENT, Role.WORKER)) {
+            Role.OPERATOR,
+            Role.VIEWER,
+            Role.OBSERVER,
+            Role.METRICS,
+            Role.CLIENT,
+            Role.WORKER,
+            Role.BACKUP)) {
       appendToken(Ascii.toLowerCase(role.name()), role, null);
     }
     providerUrls.keySet().forEach(name -> appendToken("webhook-" + name, Role.WEBHOOK, name));

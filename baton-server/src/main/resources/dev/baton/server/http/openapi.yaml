@@ -558,7 +558,7 @@ paths:
       operationId: getToken
       tags: [cluster]
       summary: Describes the request's own token. It needs no quorum.
-      x-roles: [client, worker, webhook, metrics, observer, viewer, operator]
+      x-roles: [client, worker, webhook, metrics, observer, viewer, backup, operator]
       responses:
         "200":
           description: In an insecure cluster, every request has every role.
@@ -684,6 +684,101 @@ paths:
           description: The shards that waited for a decision.
           content: {application/json: {schema: {$ref: "#/components/schemas/DecidedShards"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/backup:
+    get:
+      operationId: getBackupSources
+      tags: [backup]
+      summary: Describes the cluster and the servers that can supply each shard. `baton cluster backup` calls the requests of this tag.
+      x-roles: [backup, operator]
+      responses:
+        "200":
+          description: The sources.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupSources"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backup/pause-messages:
+    post:
+      operationId: pauseMessages
+      tags: [backup]
+      summary: Delays the messages between tasks for up to 10 s, so that checkpoints are consistent with each other.
+      x-roles: [backup, operator]
+      responses:
+        "200":
+          description: Done.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backup/resume-messages:
+    post:
+      operationId: resumeMessages
+      tags: [backup]
+      summary: Ends that delay.
+      x-roles: [backup, operator]
+      responses:
+        "200":
+          description: Done.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backup/nodes/{node}/shards/{shard}/checkpoints/{checkpoint_id}:
+    put:
+      operationId: openCheckpoint
+      tags: [backup]
+      summary: Creates a checkpoint of one replica, which is closed after 60 s without a request.
+      x-roles: [backup, operator]
+      parameters:
+        - $ref: "#/components/parameters/BackupNode"
+        - $ref: "#/components/parameters/BackupShard"
+        - $ref: "#/components/parameters/CheckpointId"
+      responses:
+        "200":
+          description: Its files.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CheckpointFiles"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backup/nodes/{node}/shards/{shard}/checkpoints/{checkpoint_id}/renew:
+    post:
+      operationId: renewCheckpoint
+      tags: [backup]
+      summary: Keeps a checkpoint open.
+      x-roles: [backup, operator]
+      parameters:
+        - $ref: "#/components/parameters/BackupNode"
+        - $ref: "#/components/parameters/BackupShard"
+        - $ref: "#/components/parameters/CheckpointId"
+      responses:
+        "200":
+          description: Done.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backup/nodes/{node}/shards/{shard}/checkpoints/{checkpoint_id}/close:
+    post:
+      operationId: closeCheckpoint
+      tags: [backup]
+      summary: Deletes a checkpoint.
+      x-roles: [backup, operator]
+      parameters:
+        - $ref: "#/components/parameters/BackupNode"
+        - $ref: "#/components/parameters/BackupShard"
+        - $ref: "#/components/parameters/CheckpointId"
+      responses:
+        "200":
+          description: Done.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backup/nodes/{node}/shards/{shard}/checkpoints/{checkpoint_id}/files/{file_id}:
+    get:
+      operationId: readCheckpointFile
+      tags: [backup]
+      summary: Reads up to 1 MiB of a file.
+      x-roles: [backup, operator]
+      parameters:
+        - $ref: "#/components/parameters/BackupNode"
+        - $ref: "#/components/parameters/BackupShard"
+        - $ref: "#/components/parameters/CheckpointId"
+        - {name: file_id, in: path, required: true, schema: {type: string}}
+        - {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
+      responses:
+        "200":
+          description: One Zstandard frame.
+          content: {application/zstd: {}}
+        default: {$ref: "#/components/responses/Problem"}
   /healthz:
     get:
       operationId: getHealth
@@ -721,6 +816,9 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    BackupNode: {name: node, in: path, required: true, schema: {type: string}}
+    BackupShard: {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
+    CheckpointId: {name: checkpoint_id, in: path, required: true, description: Chosen by the client., schema: {type: string}}
     TaskId: {name: id, in: path, required: true, schema: {type: string}}
     ScheduleId: {name: id, in: path, required: true, schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
@@ -1171,6 +1269,34 @@ components:
           items: {$ref: "#/components/schemas/TaskTypeCount"}
         incomplete: {type: boolean}
         unreachable_shards: {type: array, items: {type: integer}}
+    BackupSources:
+      type: object
+      required: [cluster_name, cluster_id, directory_format, shards]
+      properties:
+        cluster_name: {type: string}
+        cluster_id: {type: string}
+        directory_format: {type: integer}
+        shards:
+          type: array
+          items:
+            type: object
+            required: [nodes, delivery_count]
+            properties:
+              nodes: {type: array, items: {type: string}}
+              delivery_count: {type: integer, description: The batches of messages that the shard has received.}
+    CheckpointFiles:
+      type: object
+      required: [files]
+      properties:
+        files:
+          type: array
+          items:
+            type: object
+            required: [id, name, size_bytes]
+            properties:
+              id: {type: string, description: Equal IDs in one shard mean equal contents.}
+              name: {type: string}
+              size_bytes: {type: integer}
     DecidedShards:
       type: object
       required: [shards, incomplete, unreachable_shards]

@@ -7,13 +7,16 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.admission.AdmissionController;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.json.JsonCodec;
+import dev.baton.replica.format.BackupResponse;
 import dev.baton.server.BatchingTransport;
+import dev.baton.server.backup.BackupBackend;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.ConfigLoader;
 import dev.baton.server.config.SecurityConfig;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.membership.InitialMembership;
+import dev.baton.server.membership.Placement;
 import dev.baton.server.routing.ShardRouter;
 import dev.baton.server.security.ClusterInitializer;
 import dev.baton.server.security.ServerSecurity;
@@ -30,6 +33,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -76,6 +80,10 @@ final class ApiFixture implements AutoCloseable {
                     .thenApply(change)
                     .thenApply(changed -> savedMembership.updateAndGet(_ -> changed)),
             () -> CompletableFuture.completedFuture(cluster.lostShards),
+            new BackupBackend(
+                () -> new Placement(InitialMembership.createProposal(config.nodes(), 1)),
+                _ -> List.of("a1"),
+                (_, _) -> CompletableFuture.completedFuture(BackupResponse.getDefaultInstance())),
             cluster,
             StartTracer.NONE,
             context -> context.request().toWebSocket(),

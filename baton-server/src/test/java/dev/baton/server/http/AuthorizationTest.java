@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class AuthorizationTest {
   private static final List<String> ROLES =
-      List.of("client", "worker", "webhook", "metrics", "observer", "viewer", "operator");
+      List.of("client", "worker", "webhook", "metrics", "observer", "viewer", "backup", "operator");
   private static final String OUTCOME_PATH = "/v1/effects/" + Samples.CAPTURE_KEY + "/outcome";
 
   /** The method, path and allowed roles of every operation that needs a token. */
@@ -69,13 +69,20 @@ class AuthorizationTest {
       POST /v1/providers/{name}/resume operator
       POST /v1/cluster/accept-data-loss operator
       POST /v1/cluster/confirm-disks operator
-      GET /v1/token client worker webhook metrics observer viewer operator
+      GET /v1/token client worker webhook metrics observer viewer backup operator
       GET /v1/cluster observer viewer operator
       PUT /v1/cluster/nodes/{name} operator
       POST /v1/cluster/nodes/{name}/drain operator
       POST /v1/cluster/regions/{name}/evacuate operator
       POST /v1/cluster/regions/{name}/restore operator
       POST /v1/cluster/nodes/{name}/remove operator
+      GET /v1/backup backup operator
+      POST /v1/backup/pause-messages backup operator
+      POST /v1/backup/resume-messages backup operator
+      PUT /v1/backup/nodes/{node}/shards/{shard}/checkpoints/{checkpoint_id} backup operator
+      POST /v1/backup/nodes/{node}/shards/{shard}/checkpoints/{checkpoint_id}/renew backup operator
+      POST /v1/backup/nodes/{node}/shards/{shard}/checkpoints/{checkpoint_id}/close backup operator
+      GET /v1/backup/nodes/{node}/shards/{shard}/checkpoints/{checkpoint_id}/files/{file_id} backup operator
       GET /metrics metrics observer viewer operator
       GET /v1/worker worker
       """;
