@@ -67,6 +67,13 @@ export function renderTaskNotices(counts) {
       held: "true",
     }),
     createCountNotice("Effects that lost writes may have sent", counts.held_effect_count, "unresolved"),
+    counts.held_task_count + counts.held_effect_count > 0 &&
+      createNotice(
+        "neutral",
+        "To let held tasks continue: 1. Start the workers. 2. Repeat the signals that were lost. " +
+          "3. Export the calls that the providers have applied. 4. Run " +
+          '"baton cluster reconcile --applied FILE". A few tasks can be resolved and released here.',
+      ),
     createCountNotice("Suspended tasks", counts.suspended_task_count, "tasks", {
       state: "suspended",
     }),
