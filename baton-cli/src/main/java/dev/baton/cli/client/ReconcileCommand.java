@@ -9,6 +9,8 @@ import dev.baton.cli.client.Reconciliation.HeldTask;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -97,6 +99,12 @@ final class ReconcileCommand implements Callable<Integer> {
             .put("task_count", tasks.size())
             .put("record_count", calls.getTotalCount())
             .put("other_record_count", calls.getTotalCount() - calls.countLoadedCalls());
+    tasks.stream()
+        .flatMap(task -> task.listedEffects.stream())
+        .filter(effect -> effect.has("unresolved_at"))
+        .map(effect -> Instant.parse(effect.path("unresolved_at").asText()))
+        .min(Comparator.naturalOrder())
+        .ifPresent(time -> preview.put("oldest_listed_at", time.toString()));
     ArrayNode providers = preview.putArray("providers");
     listedCounts.forEachEntry(
         (provider, count) ->
@@ -116,6 +124,11 @@ final class ReconcileCommand implements Callable<Integer> {
                 preview.path("task_count"),
                 preview.path("record_count"),
                 preview.path("other_record_count")));
+    if (preview.has("oldest_listed_at")) {
+      output.printLine(
+          "The oldest listing is of %s. The records must begin before that, and before the backup."
+              .formatted(preview.path("oldest_listed_at").asText()));
+    }
     output.printSection(
         preview.path("providers"), List.of("provider", "listed", "recorded", "to_send"));
     for (JsonNode provider : preview.path("providers")) {

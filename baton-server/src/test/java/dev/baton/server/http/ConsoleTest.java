@@ -197,6 +197,7 @@ class ConsoleTest {
     browser.openPage(api.resolvePath("/#overview"));
     String notice = "Tasks held after a data loss: " + FakeCluster.SHARD_COUNT;
     browser.waitForText(notice);
+    browser.waitForText("baton cluster reconcile");
 
     browser.clickLabel(notice);
     browser.clickLabel("Release all");
