@@ -2,6 +2,7 @@ package dev.baton.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.port.ShardSettings;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
 import dev.baton.raft.RaftOptions;
@@ -47,8 +48,12 @@ final class Cluster {
   int requeuedSignalCount;
   Duration historyRetention = ID_RETENTION;
 
+  /** The simulated groups are smaller than the default, so half of the seeds retain every group. */
+  final int minRetainedTaskCount;
+
   Cluster(long seed, Simulation.Mode mode) {
     this.mode = mode;
+    minRetainedTaskCount = seed % 2 == 0 ? ShardSettings.DEFAULT_MIN_RETAINED_TASK_COUNT : 0;
     int serverCount = Network.REGION_COUNT * (mode == Simulation.Mode.MOVING_REPLICAS ? 2 : 1);
     raft =
         new SimulatedCluster(

@@ -64,7 +64,8 @@ final class ServerProcess {
                 1,
                 String.valueOf(region),
                 cluster.historyRetention,
-                Cluster.ID_RETENTION),
+                Cluster.ID_RETENTION,
+                cluster.minRetainedTaskCount),
             new ShardEnvironment(
                 machine.raftServer::getNanos,
                 machine::getWallTime,

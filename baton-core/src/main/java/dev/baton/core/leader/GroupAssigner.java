@@ -62,7 +62,9 @@ final class GroupAssigner {
     this.owners = owners;
     this.workers = workers;
     nextReviewNanos = context.getNanos();
-    retainedOwners = new RetainedOwners(context.state().getRecord(), election);
+    retainedOwners =
+        new RetainedOwners(
+            context.state().getRecord(), election, context.settings().minRetainedTaskCount());
     planner =
         new TransferPlanner(context.settings().shard(), owners, retainedOwners, nextReviewNanos);
   }

@@ -20,9 +20,11 @@ final class RetainedOwners {
 
   private final Set<WorkerSession> sessions = new HashSet<>();
   private final BooleanSupplier mayRetain;
+  private final int minTaskCount;
 
   /** {@code record} must reflect all entries of earlier terms. */
-  RetainedOwners(ShardRecordOrBuilder record, Election election) {
+  RetainedOwners(ShardRecordOrBuilder record, Election election, int minTaskCount) {
+    this.minTaskCount = minTaskCount;
     long formerTerm = election.term() - 1;
     boolean isPlannedHandover = record.getReleasedTerm() == formerTerm;
     mayRetain = () -> isPlannedHandover && election.hasLiveLeader().test(formerTerm);
@@ -30,7 +32,7 @@ final class RetainedOwners {
 
   /** Returns the owner of {@code group} in the former term, if it should keep the group. */
   @Nullable WorkerSession tryRetain(OwnershipGroup group, WorkerDirectory workers) {
-    if (group.getTaskCount() < TransferPlanner.STEP_TASK_COUNT || !mayRetain.getAsBoolean()) {
+    if (group.getTaskCount() < minTaskCount || !mayRetain.getAsBoolean()) {
       return null;
     }
     for (WorkerSession session : workers.getSessions()) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransferPlanner {
   /** A step moves groups until they have this many tasks, so a small shard needs only one. */
-  static final int STEP_TASK_COUNT = 100;
+  private static final int STEP_TASK_COUNT = 100;
 
   /** A type's 16 groups must leave a draining worker well within its timeout of 20 s. */
   private static final Duration DRAIN_INTERVAL = Duration.ofMillis(500);
