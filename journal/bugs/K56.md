@@ -38,10 +38,18 @@ In `crash-during-move`, two calls took 1,014 ms after a restart. Two cores canno
 
 `long-outage` allows a disk growth of 10% between two periods. It passed at 0c90c01, and has failed all three runs since: with 11% at 91a07af, 24% at 2862baf4 and 18% at 24b6e39c.
 Beside the last, 866e7f8 passed with 2% and a peak of 69 MiB. Each time one survivor exceeded the limit, while the other was level at 74 to 76 MiB, a higher peak.
-Disk use is a [sawtooth](../two-cores.md#the-suite-after-the-fixes), so a peak may only have come later. The cause is not established, and may be one of the fixes.
+Disk use is a [sawtooth](../two-cores.md#the-suite-after-the-fixes), so a peak may only have come later.
+
+That guess was wrong. Samples of each directory showed histories of 33 MiB on both survivors, and a log of 3 MiB on one and of 13 to 21 MiB on the other, until the region returned.
+The entries for an absent peer are released once the log has grown by eight intervals since their position. The shards pass that limit one by one, and once most have, the log
+relocates the entries of the rest, which renews their position. Those shards then retained everything for 30 to 40 minutes, and were copied again and again. At the peak that is up to 6 GB for each.
 
 ## Fix
 
-None was tried. Warming up a new leader's code is speed work, and the limits stay as they are. One cause of failures was a [wrong test](T-stale-coverage.md).
+**Disk use.** A peer that has not answered during eight intervals now keeps only the entries of shards that are within their share of that limit. So an idle shard still needs no checkpoint.
+`long-outage` had 11% directly before, and passed afterward with 6 and 7% and logs of 3 to 4 MiB, in one run each. The rest is the variation of the retained histories.
+`LogDamageTest.limitsRelocatedEntriesForSilentPeerToShareOfShard` covers the rule.
+
+**Time limits.** No fix was tried. Warming up a new leader's code is speed work, and the limits stay as they are. One cause of failures was a [wrong test](T-stale-coverage.md).
 
 **Test.** The scenarios, and the expected failure of K48. No test shows the other failures reliably.

@@ -31,9 +31,12 @@ public final class LogRetention {
 
   private static final int RETAINED_PASS_COUNT = 3;
 
+  /** {@code logPosition} is the local log's uncompressed position at the time of the query. */
+  private record Answer(PositionResponse response, long logPosition) {}
+
   private final ReplicaContext context;
   private final ShardLog log;
-  private final Map<String, PositionResponse> answersByPeer = new ConcurrentHashMap<>();
+  private final Map<String, Answer> answersByPeer = new ConcurrentHashMap<>();
   private final Set<String> queriedPeerNames = ConcurrentHashMap.newKeySet();
 
   /**
@@ -103,19 +106,19 @@ public final class LogRetention {
     var stateIndexes = new ArrayList<Long>();
     stateIndexes.add(localStateIndex);
     for (String peerName : context.getPeerNames()) {
-      PositionResponse answer = getAnswer(peerName);
+      PositionResponse answer = getAnswer(peerName, policy).response();
       // An answer can outlast the lineage to which it belongs.
       stateIndexes.add(
           context.conflictsWithCommitted(LogRecords.decodePosition(answer.getCommitted()))
               ? 0
               : answer.getStateIndex());
-      if (canCatchUpFromLog(answer.getLastLogIndex(), policy)) {
+      if (canCatchUpFromLog(peerName, policy)) {
         index = Math.min(index, getMatchIndex(answer));
       }
     }
     for (String sourceName : listMoveSources(localStateIndex)) {
-      PositionResponse answer = getAnswer(sourceName);
-      if (canCatchUpFromLog(answer.getLastLogIndex(), policy)) {
+      PositionResponse answer = getAnswer(sourceName, policy).response();
+      if (canCatchUpFromLog(sourceName, policy)) {
         index = Math.min(index, answer.getCommitted().getIndex());
       }
     }
@@ -138,15 +141,21 @@ public final class LogRetention {
   }
 
   /** A node that has never answered may need every entry that the log holds now. */
-  private PositionResponse getAnswer(String nodeName) {
+  private Answer getAnswer(String nodeName, SnapshotPolicy policy) {
     return answersByPeer.computeIfAbsent(
-        nodeName, _ -> PositionResponse.newBuilder().setLastLogIndex(log.getFirstIndex()).build());
+        nodeName,
+        _ ->
+            new Answer(
+                PositionResponse.newBuilder().setLastLogIndex(log.getFirstIndex()).build(),
+                policy.uncompressedPosition()));
   }
 
-  private boolean canCatchUpFromLog(long lastPeerIndex, SnapshotPolicy policy) {
+  private boolean canCatchUpFromLog(String nodeName, SnapshotPolicy policy) {
+    Answer answer = getAnswer(nodeName, policy);
+    long lastPeerIndex = answer.response().getLastLogIndex();
     return lastPeerIndex + 1 >= log.getFirstIndex()
         && lastPeerIndex >= expiredIndex
-        && !policy.exceedsRetentionLimit(log, lastPeerIndex + 1);
+        && !policy.exceedsRetentionLimit(log, lastPeerIndex + 1, answer.logPosition());
   }
 
   /** Returns an index up to which the peer's log equals the local one. */
@@ -165,13 +174,14 @@ public final class LogRetention {
 
   private void queryPeer(String peerName) {
     if (queriedPeerNames.add(peerName)) {
+      long logPosition = lastQueryPosition;
       var _ =
           context
               .queryPosition(peerName)
               .whenComplete(
                   (answer, failure) -> {
                     if (failure == null) {
-                      answersByPeer.put(peerName, answer);
+                      answersByPeer.put(peerName, new Answer(answer, logPosition));
                     }
                     queriedPeerNames.remove(peerName);
                   });

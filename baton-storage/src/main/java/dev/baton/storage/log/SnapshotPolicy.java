@@ -32,6 +32,18 @@ public record SnapshotPolicy(long intervalBytes, int shardCount, long uncompress
   }
 
   /**
+   * The same for a peer that has not answered since {@code answerPosition}. A relocation renews the
+   * position of entries, so it must not extend their retention beyond the shard's share of the
+   * limit.
+   */
+  public boolean exceedsRetentionLimit(ShardLog log, long index, long answerPosition) {
+    long maxBytes = MAX_RETAINED_INTERVAL_COUNT * intervalBytes;
+    return exceedsRetentionLimit(log, index)
+        || (uncompressedPosition - answerPosition > maxBytes
+            && log.exceedsSize(index, Long.MAX_VALUE, maxBytes / shardCount));
+  }
+
+  /**
    * Returns whether a counter at {@code position}, which has grown by {@code growth} since the last
    * snapshot, has passed the end of another interval. Each shard's intervals have their own offset,
    * because simultaneous flushes of all shards compete with the log's fsync.

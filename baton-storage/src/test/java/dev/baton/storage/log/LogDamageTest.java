@@ -306,6 +306,25 @@ class LogDamageTest {
     assertLogComplete();
   }
 
+  @Test
+  void limitsRelocatedEntriesForSilentPeerToShareOfShard() throws IOException {
+    ShardLog shardLog = log.getShardLog(0);
+    long answerPosition = log.getUncompressedPosition();
+    // The share of one of four shards in eight intervals.
+    long shareBytes = 2 * SEGMENT_BYTES;
+
+    while (!shardLog.exceedsSize(1, Long.MAX_VALUE, shareBytes)) {
+      assertThat(createPolicy().exceedsRetentionLimit(shardLog, 1, answerPosition)).isFalse();
+      appendEntry(0, shardLog.getLastIndex() + 1);
+      appendReleasedEntries(20);
+      reclaimSegments();
+    }
+
+    assertThat(createPolicy().exceedsRetentionLimit(shardLog, 1, answerPosition)).isTrue();
+    assertThat(createPolicy().exceedsRetentionLimit(shardLog, 1, log.getUncompressedPosition()))
+        .isFalse();
+  }
+
   @ParameterizedTest
   @EnumSource(FaultySegmentStore.UnsyncedData.class)
   void retainsEntriesAfterCrashAtEveryStepOfRelocation(FaultySegmentStore.UnsyncedData unsyncedData)
@@ -330,6 +349,10 @@ class LogDamageTest {
     }
     assertThat(crashCount).isPositive();
     assertThat(log.getShardLog(0).getRetainedPosition()).isGreaterThan(initialPosition);
+  }
+
+  private SnapshotPolicy createPolicy() {
+    return new SnapshotPolicy(SEGMENT_BYTES, /* shardCount= */ 4, log.getUncompressedPosition());
   }
 
   private void reclaimSegments() throws IOException {
