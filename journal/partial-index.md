@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+Not shipped: this describes the code of commit 86bc872. [A simpler form](partial-archive.md) ships. The fixes that were taken from it have their own files, named by bug ID.
 
 # Running tasks before the index has arrived
 

@@ -1,4 +1,4 @@
-This ships, without the partial index: a replaced server copies its whole index before it runs tasks. Hashed IDs begin with entry format 7 and have their own expiry queue, and the backfill keeps the 32 windows of [K7](bugs/K7.md). The figures were measured on 86bc872.
+This ships, with the [partial archive](partial-archive.md) in place of the partial index. Hashed IDs begin with entry format 7 and have their own expiry queue, and the backfill keeps the 32 windows of [K7](bugs/K7.md). The figures were measured on 86bc872.
 
 # Retained data
 

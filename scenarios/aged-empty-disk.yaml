@@ -1,5 +1,5 @@
 # A region returns with an empty disk to stores with a large index of finished tasks.
-# First run: benchmarks/datapath/run generate /var/tmp/baton-aged-small 3 21
+# First run: benchmarks/datapath/run generate /var/tmp/baton-aged-small 3 3 21 0
 extends: base/light.yaml
 duration: 60s
 cluster:

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.admission.ShardAdmission;
 import dev.baton.core.apply.ApplyObserver;
+import dev.baton.core.apply.ArchiveReadPlanner;
 import dev.baton.core.apply.EntryView;
 import dev.baton.core.apply.StateMachine;
 import dev.baton.core.leader.LoadDecision;
@@ -15,6 +16,8 @@ import dev.baton.core.leader.SuspectTasks;
 import dev.baton.core.leader.TermStartClock;
 import dev.baton.core.leader.WorkerDirectory;
 import dev.baton.core.port.Election;
+import dev.baton.core.port.MissingRecords;
+import dev.baton.core.port.MissingRecordsException;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
@@ -36,6 +39,7 @@ import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +107,11 @@ public final class Shard {
     }
     stopLeading();
     requireNonNull(loaded).followerStateMachine().applyEntry(index, term, entry);
+  }
+
+  /** See {@link ArchiveReadPlanner}. It changes nothing. */
+  public Set<MissingRecords> listMissingRecords(EntryView entry) {
+    return ArchiveReadPlanner.listMissingRecords(requireNonNull(loaded).state(), entry);
   }
 
   /** Writes all applied entries to the store, which otherwise lags behind them. */
@@ -250,7 +259,9 @@ public final class Shard {
 
   /** The store is being replaced by a snapshot or repaired, and another replica can answer. */
   private QueryResult reportQueryFailure(RuntimeException cause) {
-    replica.environment().metrics().recordQueryFailure(replica.settings().shard(), cause);
+    if (!(cause instanceof MissingRecordsException)) {
+      replica.environment().metrics().recordQueryFailure(replica.settings().shard(), cause);
+    }
     return QueryPlanner.buildFailure(
         RESULT_CODE_NO_QUORUM, "The replica's store cannot be read: " + cause);
   }

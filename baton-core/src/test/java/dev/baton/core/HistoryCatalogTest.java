@@ -74,16 +74,9 @@ class HistoryCatalogTest extends ShardFixture {
 
   private List<Long> listConflictedInstances() {
     shard.saveState();
-    List<Long> instances = new ArrayList<>();
-    store.scan(
-        Keyspace.INDEX,
-        new byte[0],
-        new byte[] {(byte) 0xff},
-        (key, value) -> {
-          HistoryCatalog.findConflictedInstance(key, value).ifPresent(instances::add);
-          return true;
-        });
-    return instances;
+    return HistoryCatalog.listConflictedHistories(store).stream()
+        .map(FinishedHistory::instance)
+        .toList();
   }
 
   private void finishTask(String taskId) {

@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.admission.Allowance;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.HistoryCatalog;
 import dev.baton.protocol.Command;
@@ -21,6 +22,7 @@ import dev.baton.protocol.ResultCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +59,23 @@ class RememberedIdTest extends ShardFixture {
     runFor(ID_RETENTION.plusMinutes(30));
 
     assertThat(listIndexRecords()).isEmpty();
+  }
+
+  @Test
+  void expiresBacklogAtTwiceTheStartsUntilCapacityIsSpare() {
+    IntStream.range(0, 300).forEach(index -> finishTask("task-" + index));
+    allowance = Allowance.UNLIMITED.withCpuRatio(1);
+
+    advanceClock(HISTORY_RETENTION.plusMinutes(1));
+    settle();
+    assertThat(countRetainedTasks(300)).isEqualTo(300 - 64);
+
+    IntStream.range(0, 32).forEach(index -> startWithDigest("new-" + index, DIGEST));
+    assertThat(countRetainedTasks(300)).isEqualTo(300 - 128);
+
+    allowance = Allowance.UNLIMITED;
+    settle();
+    assertThat(countRetainedTasks(300)).isZero();
   }
 
   @Test
@@ -141,5 +160,11 @@ class RememberedIdTest extends ShardFixture {
         new byte[] {-1},
         (key, value) -> records.add(new String(key, ISO_8859_1) + new String(value, ISO_8859_1)));
     return records;
+  }
+
+  private long countRetainedTasks(int taskCount) {
+    return IntStream.range(0, taskCount)
+        .filter(index -> queryTask("task-" + index).getCode() == RESULT_CODE_OK)
+        .count();
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import dev.baton.raft.LineagePosition;
 import dev.baton.replica.backup.BackupService;
+import dev.baton.replica.catchup.CopyScheduler;
 import dev.baton.replica.catchup.CopyVerification;
 import dev.baton.replica.raft.BacklogScheduler;
 import dev.baton.replica.raft.RaftLoop;
@@ -37,8 +38,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -57,9 +58,6 @@ public final class Journal implements AutoCloseable {
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final long MIN_SEGMENT_BYTES = 64L << 10;
   private static final long MAX_SEGMENT_BYTES = 32L << 20;
-  // Few at a time, because the log retains every entry since the start of the oldest download.
-  private static final int MAX_DOWNLOAD_COUNT = 4;
-  private static final int PROCESSORS_PER_UPLOAD = 8;
   // For each peer and shard thread. One copy carries about 35 MB/s.
   @VisibleForTesting static final int MAX_LOG_COPY_COUNT = 2;
   // Puts the threshold of a relocation above the log that is retained for a lagging replica.
@@ -81,11 +79,8 @@ public final class Journal implements AutoCloseable {
   private final BackupService backupService;
 
   private final ExecutorService blockingExecutor;
-  private final Semaphore downloadPermits = new Semaphore(MAX_DOWNLOAD_COUNT, true);
-  // A server that supplies a returning one already carries that server's load.
-  private final Semaphore uploadPermits =
-      new Semaphore(
-          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), PROCESSORS_PER_UPLOAD), true);
+  private final CopyScheduler copyScheduler =
+      new CopyScheduler(Runtime.getRuntime().availableProcessors());
 
   private final Map<String, BacklogScheduler> copySchedulersByPeer = new ConcurrentHashMap<>();
 
@@ -258,9 +253,9 @@ public final class Journal implements AutoCloseable {
             assignment,
             dataDirectory.getShardDirectory(shard),
             storeResources,
-            downloadPermits);
+            copyScheduler);
     replicas.put(shard, replica);
-    replica.start(uploadPermits);
+    replica.start();
     return replica;
   }
 
@@ -373,6 +368,11 @@ public final class Journal implements AutoCloseable {
     return raftLoop;
   }
 
+  /** Copies of checkpoints, archives and histories slow down while {@code condition} is true. */
+  public void setBusyCondition(BooleanSupplier condition) {
+    copyScheduler.setBusyCondition(condition);
+  }
+
   /** Stops every replica and releases the data directory. Must not run on a shard's executor. */
   @Override
   public void close() {
@@ -392,6 +392,7 @@ public final class Journal implements AutoCloseable {
   }
 
   private void runMaintenance() {
+    copyScheduler.adjustRate();
     var policy =
         new SnapshotPolicy(
             options.snapshotIntervalBytes(),

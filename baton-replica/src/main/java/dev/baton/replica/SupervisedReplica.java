@@ -6,9 +6,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.protocol.LogEntry;
 import dev.baton.raft.LineagePosition;
 import dev.baton.raft.ReplicaStatus;
+import dev.baton.replica.catchup.ArchiveCopier;
 import dev.baton.replica.catchup.CatchUpService;
 import dev.baton.replica.catchup.CheckpointDownloader;
 import dev.baton.replica.catchup.CheckpointExporter;
+import dev.baton.replica.catchup.CopyScheduler;
 import dev.baton.replica.catchup.HistoryBackfill;
 import dev.baton.replica.catchup.LogRetention;
 import dev.baton.replica.catchup.StateProgress;
@@ -32,7 +34,6 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -53,18 +54,22 @@ final class SupervisedReplica implements Replica, StateProgress {
   private static final Duration MIN_REPORTED_DURATION = Duration.ofMillis(100);
   private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A leader whose archive is incomplete cannot apply a start while no peer supplies it. */
+  private static final Duration MAX_LEADER_ARCHIVE_OUTAGE = Duration.ofSeconds(2);
+
   private final ReplicaContext context;
   private final StoreDirectory storeDirectory;
   private final CheckpointExporter exporter;
 
   private final LogRetention retention;
 
-  private final Semaphore downloadPermits;
+  private final CopyScheduler copyScheduler;
   private final Thread supervisorThread;
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private volatile VoterAssignment assignment;
   private volatile CompletableFuture<Throwable> stopReason = new CompletableFuture<>();
   private volatile @Nullable RaftNode runningNode;
+  private volatile @Nullable ArchiveCopier archiveCopier;
   private volatile boolean hasRecentHistories;
   private volatile boolean hasCompleteCopy;
 
@@ -76,9 +81,9 @@ final class SupervisedReplica implements Replica, StateProgress {
       VoterAssignment assignment,
       Path shardDirectory,
       StoreResources storeResources,
-      Semaphore downloadPermits) {
+      CopyScheduler copyScheduler) {
     this.context = context;
-    this.downloadPermits = downloadPermits;
+    this.copyScheduler = copyScheduler;
     storeDirectory =
         new StoreDirectory(shardDirectory, storeResources, failure -> stopReason.complete(failure));
     exporter =
@@ -93,8 +98,8 @@ final class SupervisedReplica implements Replica, StateProgress {
             .unstarted(this::superviseNode);
   }
 
-  void start(Semaphore uploadPermits) {
-    new CatchUpService(context, storeDirectory, this).registerHandlers(exporter, uploadPermits);
+  void start() {
+    new CatchUpService(context, storeDirectory, this).registerHandlers(exporter, copyScheduler);
     supervisorThread.start();
   }
 
@@ -152,6 +157,7 @@ final class SupervisedReplica implements Replica, StateProgress {
    */
   void runMaintenance(SnapshotPolicy policy, long expiredPosition) {
     exporter.closeIdleCheckpoints();
+    checkArchiveSources();
     if (runningNode != null && context.log().hasCorruptEntry()) {
       stopReason.complete(new IOException("The log has an unreadable entry"));
     }
@@ -161,6 +167,22 @@ final class SupervisedReplica implements Replica, StateProgress {
                 policy,
                 expiredPosition,
                 () -> retention.releaseEntries(findStateIndex().orElse(0), policy)));
+  }
+
+  private void checkArchiveSources() {
+    CompletableFuture<Throwable> nodeStopReason = stopReason;
+    ArchiveCopier copier = archiveCopier;
+    if (copier == null) {
+      return;
+    }
+    copier.probePeers();
+    Duration outage = copier.getOutageDuration();
+    if (outage.compareTo(CheckpointExporter.IDLE_TIMEOUT) > 0) {
+      nodeStopReason.complete(
+          new IOException("No peer supplies the archive, so the state is copied again"));
+    } else if (outage.compareTo(MAX_LEADER_ARCHIVE_OUTAGE) > 0) {
+      suspendLeadership(MAX_LEADER_ARCHIVE_OUTAGE);
+    }
   }
 
   @Override
@@ -374,6 +396,11 @@ final class SupervisedReplica implements Replica, StateProgress {
       hasRecentHistories = false;
       hasCompleteCopy = false;
       runningNode = null;
+      ArchiveCopier copier = archiveCopier;
+      archiveCopier = null;
+      if (copier != null) {
+        copier.close();
+      }
       node.stop();
     }
   }
@@ -385,11 +412,14 @@ final class SupervisedReplica implements Replica, StateProgress {
     boolean isWitness = node.isWitness();
     if (isWitness) {
       logger.info("shard={} has joined as a witness", context.getShard());
-      new CheckpointDownloader(context, node, storeDirectory, retention, downloadPermits, stopped)
-          .downloadMissingState();
+      archiveCopier =
+          new CheckpointDownloader(context, node, storeDirectory, retention, copyScheduler, stopped)
+              .downloadMissingState();
     }
+    ArchiveCopier copier = archiveCopier;
+    RocksStateStore store = storeDirectory.getStore();
     Stopwatch sinceLoad = Stopwatch.createStarted();
-    node.loadState(storeDirectory.getStore());
+    node.loadState(store, copier);
     logger
         .atLevel(selectLevel(sinceLoad))
         .log("shard={} has loaded its state in {}", context.getShard(), sinceLoad.toString());
@@ -397,8 +427,12 @@ final class SupervisedReplica implements Replica, StateProgress {
       logger.info("The state of shard={} is restored", context.getShard());
     }
     retention.setSuspended(false);
-    var backfill =
-        new HistoryBackfill(context, storeDirectory.getStore(), downloadPermits, stopped);
+    long appliedIndex =
+        copier == null ? store.getAppliedIndex() : copier.getArchive().getAppliedIndex();
+    var backfill = new HistoryBackfill(context, store, appliedIndex, copyScheduler, stopped);
+    if (copier != null) {
+      copier.copyRemainingRecords(backfill.getRepair()::repairDamagedChunks);
+    }
     backfill.copyRecentHistories();
     hasRecentHistories = true;
     backfill.copyMissingHistories();

@@ -14,6 +14,7 @@ import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ShardRecord;
+import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -83,7 +84,11 @@ final class TaskSequence {
         new Mutation(
             Keyspace.INDEX,
             StateKeys.encodeSavedOutcomeKey(1, 0),
-            EffectSummary.newBuilder().setReason("late_success").build().toByteArray()),
+            EffectSummary.newBuilder()
+                .setStep(StepId.newBuilder().setTaskId("task-1"))
+                .setReason("late_success")
+                .build()
+                .toByteArray()),
         new Mutation(Keyspace.HISTORY, StateKeys.encodeEventKey(1, 1), event.build().toByteArray()),
         new Mutation(
             Keyspace.INDEX, StateKeys.encodeArchiveKey("task-1"), task.build().toByteArray()));

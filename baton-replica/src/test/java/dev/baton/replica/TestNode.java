@@ -2,10 +2,13 @@ package dev.baton.replica;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import dev.baton.core.apply.EntryView;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.LossTerms;
+import dev.baton.core.port.MissingRecords;
+import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ExpireTasks;
@@ -17,10 +20,12 @@ import dev.baton.storage.FaultySegmentStore;
 import dev.baton.storage.store.RocksStateStore;
 import dev.baton.transport.PeerTransport;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -45,7 +50,13 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   final List<Integer> snapshotEntryCounts = new CopyOnWriteArrayList<>();
   final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
   final AtomicBoolean failNextEntry = new AtomicBoolean();
+  final AtomicInteger blockedReadCount = new AtomicInteger();
   FaultySegmentStore disk;
+  volatile boolean plansReads = true;
+
+  /** Is loaded at the first entry that has a format version. */
+  volatile RealShardState realState;
+
   volatile LossTerms lossTerms = LossTerms.NONE;
 
   final Journal journal;
@@ -153,7 +164,42 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   @Override
   public void onStateLoaded(StateStore loadedStore) {
     store = loadedStore;
+    realState = null;
     loadCount.incrementAndGet();
+  }
+
+  @Override
+  public Set<MissingRecords> listMissingRecords(EntryView entry) {
+    return plansReads && entry.getOtherFields().getFormatVersion() != 0
+        ? loadRealState().listMissingRecords(entry)
+        : Set.of();
+  }
+
+  void saveRealState() {
+    CompletableFuture.runAsync(() -> loadRealState().saveChanges(), shardExecutor).join();
+    // A scan waits for the background writes.
+    TaskSequence.countEvents(store);
+  }
+
+  private RealShardState loadRealState() {
+    if (realState == null) {
+      StateStore loadedStore = store;
+      realState =
+          new RealShardState(
+              Reflection.newProxy(
+                  StateStore.class,
+                  (_, method, arguments) -> {
+                    if (method.getName().equals("awaitRecords")) {
+                      blockedReadCount.incrementAndGet();
+                    }
+                    try {
+                      return method.invoke(loadedStore, arguments);
+                    } catch (InvocationTargetException e) {
+                      throw e.getCause();
+                    }
+                  }));
+    }
+    return realState;
   }
 
   // Not idempotent, so that a repeated delivery shows as a repeated value.
@@ -163,21 +209,26 @@ final class TestNode implements ReplicaListener, AutoCloseable {
     checkState(!failNextEntry.getAndSet(false), "Injected listener failure");
     lastAppliedIndex = index;
     entryCount.incrementAndGet();
-    store.write(
-        index,
-        entry.getCommands(0).hasStartTask()
-            ? TaskSequence.appendValue(
-                store,
-                term,
-                entry.getSequence(),
-                entry.getCommands(0).getStartTask().getSpecification().getInput())
-            : entry.getCommands(0).hasResolveEffect()
-                ? TaskSequence.appendConflict()
-                : TaskSequence.expireFinishedTasks(store));
+    if (entry.getFormatVersion() != 0) {
+      loadRealState().applyEntry(index, term, view);
+    } else {
+      store.write(index, listMutations(term, entry));
+    }
     CompletableFuture<LogEntry> commit = proposals.remove(entry.getSequence());
     if (commit != null) {
       commit.complete(entry);
     }
+  }
+
+  private List<Mutation> listMutations(long term, LogEntry entry) {
+    Command command = entry.getCommands(0);
+    if (command.hasStartTask()) {
+      return TaskSequence.appendValue(
+          store, term, entry.getSequence(), command.getStartTask().getSpecification().getInput());
+    }
+    return command.hasResolveEffect()
+        ? TaskSequence.appendConflict()
+        : TaskSequence.expireFinishedTasks(store);
   }
 
   @Override
@@ -190,6 +241,9 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   @Override
   public void onSnapshotRequested() {
     snapshotEntryCounts.add(entryCount.get());
+    if (realState != null) {
+      realState.saveChanges();
+    }
   }
 
   @Override

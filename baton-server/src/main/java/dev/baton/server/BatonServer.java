@@ -11,6 +11,7 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import dev.baton.core.Shard;
 import dev.baton.core.admission.AdmissionController;
+import dev.baton.core.admission.SpareCapacity;
 import dev.baton.core.port.MinimumCommitLatency;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
@@ -180,6 +181,7 @@ public final class BatonServer implements Closeable {
 
     journal = Journal.open(createJournalOptions(options), transport);
     resources.register(journal::close);
+    journal.setBusyCondition(() -> !SpareCapacity.isAvailable(admission.getAllowance()));
     loadMonitor =
         new LoadMonitor(
             node.region(),

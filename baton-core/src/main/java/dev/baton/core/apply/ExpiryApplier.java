@@ -36,7 +36,10 @@ import java.util.function.Consumer;
  * task has an outcome that a gateway may still contradict, which is removed with the ID.
  */
 final class ExpiryApplier {
-  private static final int MAX_RECORDS_PER_QUEUE = 64;
+  static final int MAX_RECORDS_PER_QUEUE = 64;
+
+  /** Each of these records has up to {@link #MAX_RECORDS_PER_QUEUE} IDs. */
+  private static final int MAX_HASHED_ID_RECORD_COUNT = 8;
 
   /** The hashed IDs of one such interval share a record of their queue, and expire together. */
   private static final long ID_BATCH_MILLIS = 1_000;
@@ -68,9 +71,11 @@ final class ExpiryApplier {
       }
     }
     // The IDs come first, so an ID outlasts the command that expires its history.
-    int idRecordCount = expireIds(command);
+    int idRecordCount = expireArchivedIds(command);
+    int hashedIdRecordCount = expireHashedIds(command.getIdRetentionMillis());
     int historyCount = expireHistories(command.getHistoryRetentionMillis());
     return Math.max(historyCount, idRecordCount) >= MAX_RECORDS_PER_QUEUE
+            || hashedIdRecordCount >= MAX_HASHED_ID_RECORD_COUNT
         ? CommandResults.OK
         : CommandResults.DUPLICATE;
   }
@@ -129,7 +134,7 @@ final class ExpiryApplier {
   }
 
   /** Returns the number of records that it has removed from the queues. */
-  private int expireIds(ExpireTasks command) {
+  private int expireArchivedIds(ExpireTasks command) {
     ShardRecord.Builder record = state.editRecord();
     long retentionMillis = command.getIdRetentionMillis();
     // The history retention under which format 3 queued an ID is unknown, so none is deducted.
@@ -142,19 +147,27 @@ final class ExpiryApplier {
             record.getIdExpiryCursor(),
             record::setIdExpiryCursor,
             remainingRetentionMillis,
+            MAX_RECORDS_PER_QUEUE,
             this::expireArchivedId)
         + takeDueRecords(
             StateKeys.FINISH_TIME_ID_EXPIRY,
             record.getFinishTimeIdExpiryCursor(),
             record::setFinishTimeIdExpiryCursor,
             retentionMillis,
-            this::expireArchivedId)
-        + takeDueRecords(
-            StateKeys.HASHED_ID_EXPIRY,
-            record.getHashedIdExpiryCursor(),
-            record::setHashedIdExpiryCursor,
-            retentionMillis,
-            (queueKey, value) -> deleteValues(StateKeys.decodeIdExpiry(queueKey, value)));
+            MAX_RECORDS_PER_QUEUE,
+            this::expireArchivedId);
+  }
+
+  /** Returns the number of records that it has removed from the queue. */
+  private int expireHashedIds(long retentionMillis) {
+    ShardRecord.Builder record = state.editRecord();
+    return takeDueRecords(
+        StateKeys.HASHED_ID_EXPIRY,
+        record.getHashedIdExpiryCursor(),
+        record::setHashedIdExpiryCursor,
+        retentionMillis,
+        MAX_HASHED_ID_RECORD_COUNT,
+        (queueKey, value) -> deleteValues(StateKeys.decodeIdExpiry(queueKey, value)));
   }
 
   private void expireArchivedId(ByteString queueKey, byte[] taskId) {
@@ -174,6 +187,7 @@ final class ExpiryApplier {
             record.getHistoryExpiryCursor(),
             record::setHistoryExpiryCursor,
             retentionMillis,
+            MAX_RECORDS_PER_QUEUE,
             (queueKey, taskId) -> expireHistory(new String(taskId, UTF_8), queueKey, hashedIds));
     Multimaps.index(hashedIds, id -> id.finishedAtMillis() / ID_BATCH_MILLIS)
         .asMap()
@@ -193,6 +207,7 @@ final class ExpiryApplier {
       ByteString cursor,
       Consumer<ByteString> cursorSetter,
       long retentionMillis,
+      int maxRecordCount,
       BiConsumer<ByteString, byte[]> visitor) {
     Map<ByteString, byte[]> records = new LinkedHashMap<>();
     byte[] fromKey = StateKeys.computeResumeKey(new byte[] {queue}, cursor);
@@ -204,7 +219,7 @@ final class ExpiryApplier {
           toKey,
           (key, value) -> {
             records.put(ByteString.copyFrom(key), value);
-            return records.size() < MAX_RECORDS_PER_QUEUE;
+            return records.size() < maxRecordCount;
           });
     }
     records.forEach(

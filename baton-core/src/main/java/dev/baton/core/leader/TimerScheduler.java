@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.core.admission.BacklogPacer;
+import dev.baton.core.admission.SpareCapacity;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.apply.StepTransitions;
 import dev.baton.core.state.OpenStep;
@@ -33,6 +34,9 @@ final class TimerScheduler {
    */
   private static final long EXPIRY_INTERVAL_NANOS = SECONDS.toNanos(2);
 
+  /** Half of the tasks that one command expires. */
+  private static final int START_COUNT_PER_EXPIRY = 32;
+
   /** Held timers stay due, so each scan visits all of them. */
   private static final long HELD_TIMER_SCAN_INTERVAL_MILLIS = 100;
 
@@ -50,6 +54,8 @@ final class TimerScheduler {
   private final PunctualTimerBudget punctualBudget;
   private final BacklogPacer pacer;
   private long nextExpiryNanos;
+  private long lastInstanceAtExpiry;
+  private boolean hasExpiryBacklog;
   private long nextCountMillis = Long.MIN_VALUE;
   private long nextScanMillis = Long.MIN_VALUE;
 
@@ -70,7 +76,7 @@ final class TimerScheduler {
     if (nowMillis >= nextScanMillis) {
       proposeDueTimers(nowMillis);
     }
-    if (!isExpiryProposed && context.getNanos() - nextExpiryNanos >= 0) {
+    if (!isExpiryProposed && isExpiryDue()) {
       proposeExpiry();
     }
   }
@@ -253,7 +259,17 @@ final class TimerScheduler {
         .build();
   }
 
+  /** Without spare capacity, a backlog expires at about twice the rate of starts. */
+  private boolean isExpiryDue() {
+    long startCount = context.state().getRecord().getLastInstance() - lastInstanceAtExpiry;
+    return context.getNanos() - nextExpiryNanos >= 0
+        || (hasExpiryBacklog
+            && (startCount >= START_COUNT_PER_EXPIRY
+                || SpareCapacity.isAvailable(context.getAllowance())));
+  }
+
   private void proposeExpiry() {
+    lastInstanceAtExpiry = context.state().getRecord().getLastInstance();
     isExpiryProposed = true;
     nextExpiryNanos = context.getNanos() + EXPIRY_INTERVAL_NANOS;
     ExpireTasks.Builder command =
@@ -266,9 +282,7 @@ final class TimerScheduler {
             Command.newBuilder().setExpireTasks(command).build(),
             result -> {
               isExpiryProposed = false;
-              if (CommandResults.isOk(result)) {
-                nextExpiryNanos = context.getNanos();
-              }
+              hasExpiryBacklog = CommandResults.isOk(result);
             });
   }
 }

@@ -28,6 +28,14 @@ public interface StateStore extends StateReader {
     return batch.clear();
   }
 
+  /**
+   * Blocks until a read that has thrown {@link MissingRecordsException} can advance, or throws.
+   * Only the shard's thread waits. A query fails instead, and another replica answers it.
+   */
+  default void awaitRecords(MissingRecords records) {
+    throw new MissingRecordsException(records);
+  }
+
   /** Announces that the tasks after {@code expiredKey} in the queue of histories expire next. */
   default void prefetchExpiries(byte[] expiredKey) {}
 }

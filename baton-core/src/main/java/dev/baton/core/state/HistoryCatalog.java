@@ -1,15 +1,16 @@
 package dev.baton.core.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.ShardRecord;
 import java.nio.ByteBuffer;
-import java.util.OptionalLong;
+import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.PrimitiveIterator;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -44,14 +45,24 @@ public final class HistoryCatalog {
   }
 
   /**
-   * Returns the task instance if a record of {@link Keyspace#INDEX} shows that it has had a
-   * conflict. A conflict extends a finished history without moving its cursor.
+   * Returns the retained histories of the finished tasks that have had a conflict. A conflict
+   * extends a finished history without moving its cursor.
    */
-  public static OptionalLong findConflictedInstance(byte[] key, byte[] value) {
-    return StateKeys.isSavedOutcomeKey(key)
-            && !StoredValues.parseValue(EffectSummary.parser(), value).getReason().isEmpty()
-        ? OptionalLong.of(ByteBuffer.wrap(key).getLong(1))
-        : OptionalLong.empty();
+  public static Set<FinishedHistory> listConflictedHistories(StateReader reader) {
+    Set<FinishedHistory> histories = new LinkedHashSet<>();
+    scanTag(
+        reader,
+        Keyspace.INDEX,
+        StateKeys.encodeAttachmentTag()[0],
+        (key, value) -> {
+          if (StateKeys.isSavedOutcomeKey(key)) {
+            EffectSummary outcome = StoredValues.parseValue(EffectSummary.parser(), value);
+            if (!outcome.getReason().isEmpty()) {
+              findHistory(reader, outcome.getStep().getTaskId()).ifPresent(histories::add);
+            }
+          }
+        });
+    return histories;
   }
 
   /** Passes to {@code visitor} the keys of the events whose expiry this replica has missed. */
@@ -158,20 +169,24 @@ public final class HistoryCatalog {
     scanQueue(
         reader,
         cursor,
-        (key, value) -> {
-          String taskId = new String(value, UTF_8);
-          byte[] archiveKey = StateKeys.encodeArchiveKey(taskId);
-          Task task =
-              Task.parseArchivedTask(requireNonNull(reader.get(Keyspace.INDEX, archiveKey)));
-          return task.isExpired()
-              || visitor.test(
-                  key,
-                  new FinishedHistory(
-                      taskId,
-                      task.getInstance(),
-                      task.getProgress().getEventCount(),
-                      hasAllEvents(reader, task)));
-        });
+        (key, taskId) ->
+            findHistory(reader, new String(taskId, UTF_8))
+                .map(history -> visitor.test(key, history))
+                .orElse(true));
+  }
+
+  /** Returns nothing unless the task is archived and its history is retained. */
+  private static Optional<FinishedHistory> findHistory(StateReader reader, String taskId) {
+    return Optional.ofNullable(reader.get(Keyspace.INDEX, StateKeys.encodeArchiveKey(taskId)))
+        .map(Task::parseArchivedTask)
+        .filter(task -> !task.isExpired())
+        .map(
+            task ->
+                new FinishedHistory(
+                    taskId,
+                    task.getInstance(),
+                    task.getProgress().getEventCount(),
+                    hasAllEvents(reader, task)));
   }
 
   private static boolean hasAllEvents(StateReader reader, Task task) {

@@ -114,7 +114,7 @@ public final class StateKeys {
   }
 
   /** The key of a task whose history has expired. Its value is a prefix of the start's digest. */
-  static byte[] encodeRememberedIdKey(String taskId) {
+  public static byte[] encodeRememberedIdKey(String taskId) {
     byte[] key = new byte[1 + ID_HASH_BYTES];
     key[0] = REMEMBERED_ID;
     Hashing.sha256().hashBytes(taskId.getBytes(UTF_8)).writeBytesTo(key, 1, ID_HASH_BYTES);
@@ -163,6 +163,21 @@ public final class StateKeys {
   /** Returns whether apply reads {@code indexKey} only by itself, if at all. */
   static boolean isUnscannedKey(byte[] indexKey) {
     return indexKey[0] == ARCHIVE || indexKey[0] == REMEMBERED_ID || indexKey[0] == SEARCH;
+  }
+
+  /** Returns the tags of {@link Keyspace#INDEX} whose records grow with the finished tasks. */
+  public static byte[] listArchiveTags() {
+    return new byte[] {
+      ARCHIVE,
+      REMEMBERED_ID,
+      HISTORY_EXPIRY,
+      ATTACHMENT,
+      SEARCH,
+      DELETION,
+      ID_EXPIRY,
+      FINISH_TIME_ID_EXPIRY,
+      HASHED_ID_EXPIRY
+    };
   }
 
   public static byte[] encodeArchivePrefix() {

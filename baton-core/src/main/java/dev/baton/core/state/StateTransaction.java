@@ -2,6 +2,7 @@ package dev.baton.core.state;
 
 import com.google.common.collect.Iterators;
 import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.MissingRecordsException;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateStore;
 import java.util.ArrayList;
@@ -38,7 +39,16 @@ public final class StateTransaction {
   /** Reads {@link Keyspace#INDEX}, including this transaction's mutations. */
   public byte @Nullable [] getIndexValue(byte[] key) {
     Mutation mutation = findIndexMutation(key);
-    return mutation == null ? store.get(Keyspace.INDEX, key) : mutation.value();
+    if (mutation != null) {
+      return mutation.value();
+    }
+    while (true) {
+      try {
+        return store.get(Keyspace.INDEX, key);
+      } catch (MissingRecordsException e) {
+        store.awaitRecords(e.getRecords());
+      }
+    }
   }
 
   /** Like {@link #getIndexValue}, with the read of the store left to any thread. */
@@ -67,8 +77,17 @@ public final class StateTransaction {
    */
   public void scanIndex(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
     var scan = new MergingScan(indexMutations.subMap(fromKey, toKey).values().iterator(), visitor);
-    store.scan(Keyspace.INDEX, fromKey, toKey, scan::visitStoredValue);
-    scan.visitMutationsBefore(toKey);
+    byte[] nextKey = fromKey;
+    while (true) {
+      try {
+        store.scan(Keyspace.INDEX, nextKey, toKey, scan::visitStoredValue);
+        scan.visitMutationsBefore(toKey);
+        return;
+      } catch (MissingRecordsException e) {
+        store.awaitRecords(e.getRecords());
+        nextKey = e.getRecords().key().toByteArray();
+      }
+    }
   }
 
   int getMutationCount() {

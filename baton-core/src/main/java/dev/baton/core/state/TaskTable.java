@@ -197,9 +197,14 @@ public final class TaskTable {
    * it.
    */
   public @Nullable Task findStartedTask(StartTask start) {
-    return start.hasUnusedUntilInstance() && start.getUnusedUntilInstance() >= maxArchivedInstance
+    return isAbsentFromArchive(start)
         ? findLiveTask(start.getTaskId())
         : findTask(start.getTaskId());
+  }
+
+  /** Returns whether the leader's lookup shows that no finished task has the ID of the start. */
+  public boolean isAbsentFromArchive(StartTask start) {
+    return start.hasUnusedUntilInstance() && start.getUnusedUntilInstance() >= maxArchivedInstance;
   }
 
   /** Returns a read, for any thread, of an archived or expired task that is not on the heap. */

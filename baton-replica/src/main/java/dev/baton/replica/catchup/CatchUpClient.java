@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Message;
+import dev.baton.replica.format.CloseCheckpointRequest;
 import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.replica.rpc.ShardChannel;
 import dev.baton.transport.Lane;
@@ -51,6 +52,15 @@ final class CatchUpClient {
   <Q extends Message, R extends Message> CompletableFuture<R> sendBulkRequest(
       String peerName, RpcMethod<Q, R> method, Q request) {
     return channel.sendRequest(peerName, Lane.BULK, method, request, BULK_TIMEOUT);
+  }
+
+  /** If this request is lost, the peer closes the checkpoint after its idle timeout. */
+  void closeCheckpoint(String peerName, long checkpointId) {
+    var _ =
+        sendBulkRequest(
+            peerName,
+            RpcMethod.CLOSE_CHECKPOINT,
+            CloseCheckpointRequest.newBuilder().setCheckpointId(checkpointId).build());
   }
 
   <R> R awaitResponse(CompletableFuture<R> response) throws CatchUpException {

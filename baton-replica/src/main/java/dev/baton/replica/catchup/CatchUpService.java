@@ -13,6 +13,8 @@ import dev.baton.raft.LossTerms;
 import dev.baton.replica.format.CopiedHistory;
 import dev.baton.replica.format.HistoryReference;
 import dev.baton.replica.format.PositionResponse;
+import dev.baton.replica.format.ReadArchiveRequest;
+import dev.baton.replica.format.ReadArchiveResponse;
 import dev.baton.replica.format.ReadHistoryRequest;
 import dev.baton.replica.format.ReadHistoryResponse;
 import dev.baton.replica.raft.ReplicaContext;
@@ -28,7 +30,6 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Serves peers that are catching up. It answers whether or not this replica has joined. */
@@ -55,17 +56,24 @@ public final class CatchUpService {
     this.replica = replica;
   }
 
-  /** {@code readPermits} limits the concurrent reads of chunks and histories of all shards. */
-  public void registerHandlers(CheckpointExporter exporter, Semaphore readPermits) {
+  public void registerHandlers(CheckpointExporter exporter, CopyScheduler scheduler) {
     Executor executor = context.blockingExecutor();
     setHandler(RpcMethod.GET_POSITION, executor, _ -> getPosition());
-    setHandler(
-        RpcMethod.READ_HISTORY, executor, limitConcurrency(readPermits, this::readHistories));
+    setHandler(RpcMethod.READ_HISTORY, executor, scheduleUploads(scheduler, this::readHistories));
     setHandler(RpcMethod.OPEN_CHECKPOINT, executor, exporter::openCheckpoint);
     setHandler(
         RpcMethod.READ_CHUNK,
         MoreExecutors.newSequentialExecutor(executor),
-        limitConcurrency(readPermits, exporter::readChunk));
+        scheduleUploads(scheduler, exporter::readChunk));
+    BlockingHandler<ReadArchiveRequest, ReadArchiveResponse> bulkReader =
+        scheduleUploads(scheduler, exporter::readArchive);
+    setHandler(
+        RpcMethod.READ_ARCHIVE,
+        executor,
+        request ->
+            request.getIsBulk()
+                ? bulkReader.handleRequest(request)
+                : exporter.readArchive(request));
     setHandler(RpcMethod.CLOSE_CHECKPOINT, executor, exporter::closeCheckpoint);
   }
 
@@ -151,14 +159,11 @@ public final class CatchUpService {
                 CompletableFuture.supplyAsync(() -> callHandler(handler, request), executor));
   }
 
-  private static <Q, R> BlockingHandler<Q, R> limitConcurrency(
-      Semaphore permits, BlockingHandler<Q, R> handler) {
+  private static <Q, R> BlockingHandler<Q, R> scheduleUploads(
+      CopyScheduler scheduler, BlockingHandler<Q, R> handler) {
     return request -> {
-      permits.acquireUninterruptibly();
-      try {
+      try (var _ = scheduler.startUpload()) {
         return handler.handleRequest(request);
-      } finally {
-        permits.release();
       }
     };
   }

@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.state.HistoryCatalog;
 import dev.baton.raft.LineagePosition;
 import dev.baton.replica.format.CheckpointManifest;
-import dev.baton.replica.format.CloseCheckpointRequest;
 import dev.baton.replica.format.OpenCheckpointRequest;
 import dev.baton.replica.format.ReadChunkRequest;
 import dev.baton.replica.format.ReadChunkResponse;
@@ -30,23 +30,28 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Replaces a witness's state with a peer's checkpoint. {@link HistoryBackfill} copies the rest. */
+/**
+ * Replaces a witness's state with a peer's checkpoint. {@link ArchiveCopier} and {@link
+ * HistoryBackfill} copy the rest.
+ */
 public final class CheckpointDownloader {
   private static final Logger logger = LoggerFactory.getLogger(CheckpointDownloader.class);
   private static final int MAX_CHUNK_ATTEMPT_COUNT = 10;
+
+  /** An archive of up to about 4 MiB is copied at once, so that its replica needs no peer. */
+  private static final int EAGER_ARCHIVE_BATCH_COUNT = 2;
 
   private final ReplicaContext context;
   private final ShardLog log;
   private final StoreDirectory storeDirectory;
   private final LogRetention retention;
-  private final Semaphore downloadPermits;
+  private final CopyScheduler copyScheduler;
   private final CatchUpClient client;
   private final RaftNode node;
 
@@ -55,41 +60,48 @@ public final class CheckpointDownloader {
       RaftNode node,
       StoreDirectory storeDirectory,
       LogRetention retention,
-      Semaphore downloadPermits,
+      CopyScheduler copyScheduler,
       BooleanSupplier stopped) {
     this.context = context;
     this.node = node;
     this.log = context.log();
     this.storeDirectory = storeDirectory;
     this.retention = retention;
-    this.downloadPermits = downloadPermits;
+    this.copyScheduler = copyScheduler;
     this.client = new CatchUpClient(context.channel(), stopped);
   }
 
   /**
-   * Blocks until the log holds every entry that the store lacks. Throws {@link
-   * CancellationException} once it is stopped.
+   * Blocks until the log holds every entry that the store lacks. Returns the copier of the archive
+   * if that is incomplete, which the caller closes. Throws {@link CancellationException} once it is
+   * stopped.
    */
-  public void downloadMissingState() throws IOException {
+  public @Nullable ArchiveCopier downloadMissingState() throws IOException {
     retention.setSuspended(true);
-    while (!canReplayLog() && !tryPeers()) {
+    while (!canReplayLog()) {
+      ArchiveCopier copier = tryPeers();
+      if (copier != null) {
+        return copier.getArchive().isComplete() ? null : copier;
+      }
       client.delayRetry();
     }
+    return null;
   }
 
   private boolean canReplayLog() {
     return storeDirectory.getStore().getAppliedIndex() >= log.getFirstIndex() - 1;
   }
 
-  private boolean tryPeers() throws IOException {
+  private @Nullable ArchiveCopier tryPeers() throws IOException {
     List<String> peerNames = CopySources.listNodeNames(context);
     checkState(
         !peerNames.isEmpty(), "shard=%s has no peer to repair its store from", log.getShard());
     retention.setSuspended(false);
     for (String peerName : peerNames) {
       try {
-        installCheckpoint(downloadCheckpoint(peerName));
-        return true;
+        ArchiveCopier copier = downloadCheckpoint(peerName);
+        installCheckpoint(copier);
+        return copier;
       } catch (CatchUpException e) {
         retention.setSuspended(false);
         logger.warn(
@@ -99,31 +111,27 @@ public final class CheckpointDownloader {
             e.getMessage());
       }
     }
-    return false;
+    return null;
   }
 
-  private SnapshotDescriptor downloadCheckpoint(String peerName) throws IOException {
-    client.acquirePermit(downloadPermits);
-    try {
+  private ArchiveCopier downloadCheckpoint(String peerName) throws IOException {
+    try (var _ = copyScheduler.startCheckpoint(client)) {
       retention.setSuspended(true);
-      CheckpointManifest manifest = openCheckpoint(peerName);
-      replaceState(peerName, manifest);
-      return manifest.getLastEntry();
-    } finally {
-      downloadPermits.release();
+      return replaceState(peerName, openCheckpoint(peerName));
     }
   }
 
   /** Invariant: no store is ahead of its synced log, or a restart would count the log as lost. */
-  private void installCheckpoint(SnapshotDescriptor lastEntry) throws CatchUpException {
+  private void installCheckpoint(ArchiveCopier copier) throws CatchUpException {
+    SnapshotDescriptor lastEntry = copier.getArchive().getLastWrite();
     LineagePosition position = LogRecords.decodeSnapshot(lastEntry).getLineagePosition();
     while (!client.awaitResponse(node.checkCommitted(position))) {
       checkLineage(lastEntry);
       client.delayPoll();
     }
-    RocksStateStore store = storeDirectory.getStore();
-    store.write(lastEntry, List.of());
-    store.flush();
+    if (!copier.hasMissingRecords()) {
+      copier.finishCopy();
+    }
   }
 
   private void checkLineage(SnapshotDescriptor lastEntry) throws CatchUpException {
@@ -140,7 +148,8 @@ public final class CheckpointDownloader {
         client.sendBulkRequest(peerName, RpcMethod.OPEN_CHECKPOINT, request));
   }
 
-  private void replaceState(String peerName, CheckpointManifest manifest) throws IOException {
+  private ArchiveCopier replaceState(String peerName, CheckpointManifest manifest)
+      throws IOException {
     logger.info("Downloading a checkpoint of shard={} from node={}", log.getShard(), peerName);
     var stopwatch = Stopwatch.createStarted();
     try {
@@ -148,21 +157,35 @@ public final class CheckpointDownloader {
       RocksStateStore store = reopenStore();
       startImport(store, manifest);
       long sizeBytes = importChunks(peerName, manifest.getCheckpointId(), store);
-
+      var copier = new ArchiveCopier(context, store, manifest, client, copyScheduler);
+      for (int count = 0;
+          count < EAGER_ARCHIVE_BATCH_COUNT && copier.hasMissingRecords();
+          count++) {
+        copyArchiveBatch(copier, peerName);
+      }
       logger.info(
           "Downloaded a checkpoint of shard={}: {} bytes in {}",
           log.getShard(),
           sizeBytes,
           stopwatch);
-    } finally {
-      // If this request is lost, the peer closes the checkpoint after its idle timeout.
-      var _ =
-          client.sendBulkRequest(
-              peerName,
-              RpcMethod.CLOSE_CHECKPOINT,
-              CloseCheckpointRequest.newBuilder()
-                  .setCheckpointId(manifest.getCheckpointId())
-                  .build());
+      return copier;
+    } catch (IOException | RuntimeException e) {
+      client.closeCheckpoint(peerName, manifest.getCheckpointId());
+      throw e;
+    }
+  }
+
+  private void copyArchiveBatch(ArchiveCopier copier, String peerName) throws CatchUpException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        copier.copyBatch(peerName);
+        return;
+      } catch (CatchUpException e) {
+        if (attemptCount == MAX_CHUNK_ATTEMPT_COUNT) {
+          throw e;
+        }
+        client.delayRetry();
+      }
     }
   }
 
@@ -195,12 +218,14 @@ public final class CheckpointDownloader {
     } else if (lastFinishKey == null) {
       cursor = requireNonNull(unfinishedCursor);
     } else {
-      HistoryCatalog.scanUnfinishedEvents(
-          store, key -> deletions.add(new Mutation(Keyspace.HISTORY, key, null)));
       cursor = HistoryCatalog.roundCursorDown(lastFinishKey);
       if (unfinishedCursor != null && Arrays.compareUnsigned(unfinishedCursor, cursor) < 0) {
         cursor = unfinishedCursor;
       }
+    }
+    if (!deletesHistories && store.hasLiveState()) {
+      HistoryCatalog.scanUnfinishedEvents(
+          store, key -> deletions.add(new Mutation(Keyspace.HISTORY, key, null)));
     }
     store.startImport(
         manifest.getLastEntry(),
@@ -214,6 +239,16 @@ public final class CheckpointDownloader {
     try (StoreView view = store.openView()) {
       return HistoryCatalog.findLastFinishKey(view);
     }
+  }
+
+  static List<Mutation> decodeRecords(
+      Keyspace keyspace, List<ByteString> keys, List<ByteString> values) {
+    return IntStream.range(0, keys.size())
+        .mapToObj(
+            index ->
+                new Mutation(
+                    keyspace, keys.get(index).toByteArray(), values.get(index).toByteArray()))
+        .toList();
   }
 
   private long importChunks(String peerName, long checkpointId, RocksStateStore store)
@@ -251,16 +286,9 @@ public final class CheckpointDownloader {
       if (chunk.getKeyspace().isEmpty()) {
         return sizeBytes;
       }
-      Keyspace keyspace = Keyspace.valueOf(chunk.getKeyspace());
       store.importValues(
-          IntStream.range(0, chunk.getKeysCount())
-              .mapToObj(
-                  index ->
-                      new Mutation(
-                          keyspace,
-                          chunk.getKeys(index).toByteArray(),
-                          chunk.getValues(index).toByteArray()))
-              .toList());
+          decodeRecords(
+              Keyspace.valueOf(chunk.getKeyspace()), chunk.getKeysList(), chunk.getValuesList()));
       sizeBytes += chunk.getSerializedSize();
     }
   }

@@ -8,6 +8,8 @@ import dev.baton.raft.Snapshot;
 import dev.baton.replica.format.CheckpointManifest;
 import dev.baton.replica.format.CloseCheckpointRequest;
 import dev.baton.replica.format.OpenCheckpointRequest;
+import dev.baton.replica.format.ReadArchiveRequest;
+import dev.baton.replica.format.ReadArchiveResponse;
 import dev.baton.replica.format.ReadChunkRequest;
 import dev.baton.replica.format.ReadChunkResponse;
 import dev.baton.replica.raft.StoreDescriptors;
@@ -24,15 +26,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
-/** Holds the checkpoints that peers are reading from one shard's store. */
+/** Holds the checkpoints and archives that peers are reading from one shard's store. */
 public final class CheckpointExporter {
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+  public static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   private final ShardLog log;
   private final StoreDirectory storeDirectory;
   private final BooleanSupplier hasState;
   private final Runnable stateSaver;
-  private final Map<Long, CheckpointReader> readersById = new ConcurrentHashMap<>();
+  private final Map<Long, Export> exportsById = new ConcurrentHashMap<>();
 
   public CheckpointExporter(
       ShardLog log, StoreDirectory storeDirectory, BooleanSupplier hasState, Runnable stateSaver) {
@@ -44,10 +46,10 @@ public final class CheckpointExporter {
 
   /** Closes the checkpoints whose receivers have stopped reading. */
   public void closeIdleCheckpoints() {
-    readersById.forEach(
-        (checkpointId, reader) -> {
-          if (reader.getIdleDuration().compareTo(IDLE_TIMEOUT) > 0) {
-            closeReader(checkpointId);
+    exportsById.forEach(
+        (checkpointId, export) -> {
+          if (export.getIdleDuration().compareTo(IDLE_TIMEOUT) > 0) {
+            closeExport(checkpointId);
           }
         });
   }
@@ -73,12 +75,13 @@ public final class CheckpointExporter {
           view.getAppliedIndex(),
           Math.max(request.getMinIndex(), snapshot.storeIndex()));
       long checkpointId = ThreadLocalRandom.current().nextLong();
-      readersById.put(checkpointId, new CheckpointReader(view));
+      exportsById.put(checkpointId, new Export(store, view));
       return CheckpointManifest.newBuilder()
           .setCheckpointId(checkpointId)
           .setLastEntry(
               LogRecords.encodeSnapshot(lastEntry).toBuilder().setStoreAppliedIndex(index))
           .setFirstEntryTimeMillis(firstEntryTimeMillis)
+          .setViewIndex(view.getAppliedIndex())
           .build();
     } catch (RuntimeException e) {
       view.close();
@@ -87,15 +90,48 @@ public final class CheckpointExporter {
   }
 
   ReadChunkResponse readChunk(ReadChunkRequest request) throws IOException {
-    CheckpointReader reader = readersById.get(request.getCheckpointId());
-    if (reader == null) {
+    Export export = exportsById.get(request.getCheckpointId());
+    if (export == null) {
       throw new IOException("checkpointId=%d is not open".formatted(request.getCheckpointId()));
     }
-    return reader.readChunk(request.getChunkIndex());
+    return export.getCheckpoint().readChunk(request.getChunkIndex());
+  }
+
+  ReadArchiveResponse readArchive(ReadArchiveRequest request) {
+    RocksStateStore store = storeDirectory.getStore();
+    Export export = exportsById.computeIfAbsent(request.getCheckpointId(), _ -> new Export(store));
+    if (!export.getStore().equals(store)) {
+      closeExport(request.getCheckpointId());
+      throw new IllegalStateException("The store has been opened again");
+    }
+    StoreView view =
+        export.selectView(
+            request.getMaxIndex(), () -> openArchiveView(store, request.getMinIndex()));
+    checkState(
+        !StoreDescriptors.decodeDescriptor(view.findDescriptor())
+            .getLineagePosition()
+            .conflictsWith(LogRecords.decodePosition(request.getCommitted())),
+        "The store of shard=%s has another lineage",
+        log.getShard());
+    return ArchiveReader.readRecords(view, request);
+  }
+
+  private StoreView openArchiveView(RocksStateStore store, long minIndex) {
+    long index = store.getAppliedIndex();
+    checkState(
+        hasState.getAsBoolean() && index >= 0,
+        "The replica of shard=%s has no archive",
+        log.getShard());
+    if (index < minIndex) {
+      stateSaver.run();
+      checkState(
+          store.getAppliedIndex() >= minIndex, "The store has not reached minIndex=%s", minIndex);
+    }
+    return store.openIndexView();
   }
 
   Empty closeCheckpoint(CloseCheckpointRequest request) {
-    closeReader(request.getCheckpointId());
+    closeExport(request.getCheckpointId());
     return Empty.getDefaultInstance();
   }
 
@@ -110,10 +146,10 @@ public final class CheckpointExporter {
     return Long.MAX_VALUE;
   }
 
-  private void closeReader(long checkpointId) {
-    CheckpointReader reader = readersById.remove(checkpointId);
-    if (reader != null) {
-      reader.close();
+  private void closeExport(long checkpointId) {
+    Export export = exportsById.remove(checkpointId);
+    if (export != null) {
+      export.close();
     }
   }
 }

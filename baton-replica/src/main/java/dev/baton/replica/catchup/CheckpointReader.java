@@ -3,43 +3,35 @@ package dev.baton.replica.catchup;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Keyspace;
-import dev.baton.core.state.HistoryCatalog;
 import dev.baton.replica.format.ReadChunkResponse;
+import dev.baton.storage.store.ArchiveKeys;
 import dev.baton.storage.store.KeyRange;
 import dev.baton.storage.store.StoreView;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Reads a checkpoint in chunks: a view of the store without the histories of finished tasks, unless
- * they have had a conflict.
- */
-final class CheckpointReader implements AutoCloseable {
+/** Reads a checkpoint in chunks: a view without the archive and the histories of finished tasks. */
+final class CheckpointReader {
   static final int MAX_PENDING_CHUNK_COUNT = 16;
   private static final int CHUNK_BYTES = 512 << 10;
 
   private final StoreView view;
-  private final Deque<KeyRange> remainingRanges = new ArrayDeque<>(KeyRange.listStateRanges());
-
+  private final Iterator<KeyRange> laterRanges;
   private final Map<Long, ReadChunkResponse> recentChunks = new HashMap<>();
   private boolean isReadIncomplete;
   private long nextChunkIndex;
-  private volatile long lastUseNanos = System.nanoTime();
+  private @Nullable KeyRange nextRange;
 
   CheckpointReader(StoreView view) {
     this.view = view;
-    LongStream.of(HistoryCatalog.listLiveInstances(view)).forEach(this::includeHistory);
-  }
-
-  Duration getIdleDuration() {
-    return Duration.ofNanos(System.nanoTime() - lastUseNanos);
+    laterRanges = new ArchiveKeys(view).iterateCheckpointRanges();
+    nextRange = laterRanges.next();
   }
 
   /** A lost connection makes the receiver repeat and skip indexes within its window. */
@@ -50,7 +42,6 @@ final class CheckpointReader implements AutoCloseable {
         "chunkIndex=%s is outside the window around %s",
         chunkIndex,
         nextChunkIndex);
-    lastUseNanos = System.nanoTime();
     for (; nextChunkIndex <= chunkIndex; nextChunkIndex++) {
       // A failed read has consumed a range, so a later one would skip keys.
       checkState(!isReadIncomplete, "An earlier read of this checkpoint has failed");
@@ -63,44 +54,30 @@ final class CheckpointReader implements AutoCloseable {
   }
 
   private ReadChunkResponse readNextChunk() {
-    if (remainingRanges.isEmpty()) {
+    if (nextRange == null) {
       return ReadChunkResponse.getDefaultInstance();
     }
-    Keyspace keyspace = remainingRanges.getFirst().keyspace();
+    Keyspace keyspace = nextRange.keyspace();
     var chunk = ReadChunkResponse.newBuilder().setKeyspace(keyspace.name());
     var sizeBytes = new AtomicInteger();
-    while (!remainingRanges.isEmpty() && remainingRanges.getFirst().keyspace() == keyspace) {
-      KeyRange range = remainingRanges.removeFirst();
+    while (nextRange != null && nextRange.keyspace() == keyspace) {
+      KeyRange range = nextRange;
       view.scan(
           keyspace,
           range.fromKey().toByteArray(),
           range.toKey().toByteArray(),
           (key, value) -> {
-            if (keyspace == Keyspace.INDEX) {
-              HistoryCatalog.findConflictedInstance(key, value).ifPresent(this::includeHistory);
-            }
             chunk
                 .addKeys(UnsafeByteOperations.unsafeWrap(key))
                 .addValues(UnsafeByteOperations.unsafeWrap(value));
             return sizeBytes.addAndGet(key.length + value.length) < CHUNK_BYTES;
           });
       if (sizeBytes.get() >= CHUNK_BYTES) {
-        remainingRanges.addFirst(range.resumeAfter(chunk.getKeys(chunk.getKeysCount() - 1)));
+        nextRange = range.resumeAfter(chunk.getKeys(chunk.getKeysCount() - 1));
         break;
       }
+      nextRange = Iterators.getNext(laterRanges, null);
     }
     return chunk.build();
-  }
-
-  @Override
-  public void close() {
-    view.close();
-  }
-
-  private void includeHistory(long instance) {
-    KeyRange range = KeyRange.forHistory(instance);
-    if (!range.equals(remainingRanges.peekLast())) {
-      remainingRanges.add(range);
-    }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
@@ -14,8 +15,8 @@ import dev.baton.storage.store.RocksStateStore;
 import dev.baton.storage.store.StoreView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -32,6 +33,7 @@ public final class HistoryBackfill {
   private final ReplicaContext context;
   private final RocksStateStore store;
   private final CatchUpClient client;
+  private final CopyScheduler copyScheduler;
   private final HistoryCopier copier;
   private final StoreRepair repair;
 
@@ -43,13 +45,15 @@ public final class HistoryBackfill {
   public HistoryBackfill(
       ReplicaContext context,
       RocksStateStore store,
-      Semaphore downloadPermits,
+      long appliedIndex,
+      CopyScheduler copyScheduler,
       BooleanSupplier stopped) {
     this.context = context;
     this.store = store;
-    storeIndex = context.log().findStoreIndex(store.getAppliedIndex());
+    this.copyScheduler = copyScheduler;
+    storeIndex = context.log().findStoreIndex(appliedIndex);
     client = new CatchUpClient(context.channel(), stopped);
-    copier = new HistoryCopier(context, client, downloadPermits);
+    copier = new HistoryCopier(context, client, copyScheduler);
     repair = new StoreRepair(context, store, client, copier);
   }
 
@@ -59,18 +63,36 @@ public final class HistoryBackfill {
   }
 
   /**
-   * Copies the histories that finished within the log of the checkpoint's sender. Their only other
-   * copy may be those entries, which the replicas therefore retain until this method has returned.
+   * Copies the histories that finished within the log of the checkpoint's sender, or have had a
+   * conflict. Their only other copy may be those entries, which the replicas therefore retain until
+   * this method has returned.
    */
   public void copyRecentHistories() {
     byte[] cursor = store.getRecentBackfillCursor();
     if (cursor == null) {
       return;
     }
-    while (runPass(cursor, Long.MAX_VALUE, _ -> {}) == Result.PEER_UNAVAILABLE) {
+    while (copyConflictedHistories() == Result.PEER_UNAVAILABLE
+        || runPass(cursor, Long.MAX_VALUE, _ -> {}) == Result.PEER_UNAVAILABLE) {
       delayRetry();
     }
     store.finishRecentBackfill();
+  }
+
+  private Result copyConflictedHistories() {
+    List<HistoryCopier.Request> requests;
+    try (StoreView view = store.openView()) {
+      requests =
+          HistoryCatalog.listConflictedHistories(view).stream()
+              .filter(history -> !history.complete())
+              .map(this::createRequest)
+              .toList();
+    }
+    Result result = Result.COMPLETE;
+    for (List<HistoryCopier.Request> batch : Lists.partition(requests, BATCH_TASK_COUNT)) {
+      result = Comparators.max(result, copier.copyHistories(batch));
+    }
+    return result;
   }
 
   /**
@@ -148,9 +170,11 @@ public final class HistoryBackfill {
     while (true) {
       client.checkOpen();
       repair.repairDamagedChunks();
+      copyScheduler.awaitCheckpoints(client);
       var cursors = new ArrayList<byte[]>();
       var requests = new ArrayList<HistoryCopier.Request>();
-      try (StoreView view = store.openView()) {
+      try (var _ = copyScheduler.startWork();
+          StoreView view = store.openView()) {
         HistoryCatalog.scanFinishedHistories(
             view,
             cursor,

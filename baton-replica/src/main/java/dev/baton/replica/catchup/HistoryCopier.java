@@ -12,13 +12,13 @@ import dev.baton.transport.PeerUnreachableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 
 /**
  * Copies events in pages. Each page is taken from any peer that holds it, so peers with different
@@ -45,17 +45,17 @@ final class HistoryCopier {
 
   private final ReplicaContext context;
   private final CatchUpClient client;
-  private final Semaphore downloadPermits;
+  private final CopyScheduler copyScheduler;
 
   /** Lets a later call resume the copy of a large history. */
   private final Map<EventRange, Integer> nextSequencesByRange = new HashMap<>();
 
   private String lastFailure = "";
 
-  HistoryCopier(ReplicaContext context, CatchUpClient client, Semaphore downloadPermits) {
+  HistoryCopier(ReplicaContext context, CatchUpClient client, CopyScheduler copyScheduler) {
     this.context = context;
     this.client = client;
-    this.downloadPermits = downloadPermits;
+    this.copyScheduler = copyScheduler;
   }
 
   /** Returns a sentence about the last request that failed, or an empty string. */
@@ -85,28 +85,40 @@ final class HistoryCopier {
       throws CatchUpException {
     var unansweredRequests = new ArrayDeque<>(remainingRequests);
     while (!unansweredRequests.isEmpty()) {
-      var incompleteRequests = new ArrayList<Request>();
-      for (CopiedHistory page : requestPages(peerName, unansweredRequests)) {
-        Request request = unansweredRequests.removeFirst();
-        if (page.getEventsCount() == 0) {
-          continue;
-        }
-        request
-            .importer()
-            .importPage(
-                page.getFirstSequence(),
-                Lists.transform(page.getEventsList(), ByteString::toByteArray));
-        int nextSequence = page.getFirstSequence() + page.getEventsCount();
-        if (nextSequence == request.range().endSequence()) {
-          nextSequencesByRange.remove(request.range());
-          remainingRequests.remove(request);
-        } else {
-          nextSequencesByRange.put(request.range(), nextSequence);
-          incompleteRequests.add(request);
+      try (var _ = copyScheduler.startDownload(client)) {
+        List<CopiedHistory> pages = requestPages(peerName, unansweredRequests);
+        try (var _ = copyScheduler.startWork()) {
+          importPages(pages, unansweredRequests, remainingRequests);
         }
       }
-      incompleteRequests.forEach(unansweredRequests::addFirst);
     }
+  }
+
+  private void importPages(
+      List<CopiedHistory> pages,
+      Deque<Request> unansweredRequests,
+      Set<Request> remainingRequests) {
+    var incompleteRequests = new ArrayList<Request>();
+    for (CopiedHistory page : pages) {
+      Request request = unansweredRequests.removeFirst();
+      if (page.getEventsCount() == 0) {
+        continue;
+      }
+      request
+          .importer()
+          .importPage(
+              page.getFirstSequence(),
+              Lists.transform(page.getEventsList(), ByteString::toByteArray));
+      int nextSequence = page.getFirstSequence() + page.getEventsCount();
+      if (nextSequence == request.range().endSequence()) {
+        nextSequencesByRange.remove(request.range());
+        remainingRequests.remove(request);
+      } else {
+        nextSequencesByRange.put(request.range(), nextSequence);
+        incompleteRequests.add(request);
+      }
+    }
+    incompleteRequests.forEach(unansweredRequests::addFirst);
   }
 
   private List<CopiedHistory> requestPages(String peerName, Collection<Request> requests)
@@ -123,17 +135,12 @@ final class HistoryCopier {
               .setFirstSequence(nextSequencesByRange.getOrDefault(range, range.firstSequence()))
               .setEndSequence(range.endSequence()));
     }
-    client.acquirePermit(downloadPermits);
-    try {
-      // Every batch asks every peer, so none may wait for the timeout of a dead one.
-      return client
-          .awaitResponse(
-              context.isReachable(peerName)
-                  ? client.sendBulkRequest(peerName, RpcMethod.READ_HISTORY, message.build())
-                  : CompletableFuture.failedFuture(new PeerUnreachableException(peerName)))
-          .getHistoriesList();
-    } finally {
-      downloadPermits.release();
-    }
+    // Every batch asks every peer, so none may wait for the timeout of a dead one.
+    return client
+        .awaitResponse(
+            context.isReachable(peerName)
+                ? client.sendBulkRequest(peerName, RpcMethod.READ_HISTORY, message.build())
+                : CompletableFuture.failedFuture(new PeerUnreachableException(peerName)))
+        .getHistoriesList();
   }
 }

@@ -61,7 +61,7 @@ public final class StoreRepair {
   }
 
   /** A chunk that no peer supplies is requested again by the next call. */
-  void repairDamagedChunks() {
+  public void repairDamagedChunks() {
     store.searchDamagedFiles();
     List<DamagedChunk> chunks = store.listDamagedChunks();
     storeIndexesByChunk.keySet().retainAll(Set.copyOf(chunks));

@@ -36,6 +36,7 @@ final class BackgroundWriter implements StateReader {
   private static final int MIN_SHARED_BATCH_BYTES = 1 << 20;
 
   private final StateStore store;
+  private final StateReader keyReader;
   private final Executor executor;
 
   /** Confined to the shard's thread. */
@@ -47,8 +48,10 @@ final class BackgroundWriter implements StateReader {
   /** The pending mutations of {@link Keyspace#INDEX}, which apply reads while they are written. */
   private volatile Supplier<Map<byte[], Mutation>> pendingIndexMutations = Map::of;
 
-  BackgroundWriter(StateStore store, Executor executor) {
+  /** {@code keyReader} serves {@link #get} and {@link #scan} from {@code store}. */
+  BackgroundWriter(StateStore store, StateReader keyReader, Executor executor) {
     this.store = store;
+    this.keyReader = keyReader;
     this.executor = executor;
   }
 
@@ -93,17 +96,17 @@ final class BackgroundWriter implements StateReader {
   public byte @Nullable [] get(Keyspace keyspace, byte[] key) {
     if (keyspace != Keyspace.INDEX) {
       awaitWrites(keyspace);
-      return store.get(keyspace, key);
+      return keyReader.get(keyspace, key);
     }
     Mutation mutation = pendingIndexMutations.get().get(key);
-    return mutation == null ? store.get(keyspace, key) : mutation.value();
+    return mutation == null ? keyReader.get(keyspace, key) : mutation.value();
   }
 
   @Override
   public void scan(
       Keyspace keyspace, byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
     awaitWrites(keyspace);
-    store.scan(keyspace, fromKey, toKey, visitor);
+    keyReader.scan(keyspace, fromKey, toKey, visitor);
   }
 
   @Override

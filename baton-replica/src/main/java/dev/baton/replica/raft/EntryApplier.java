@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.baton.core.apply.EntryView;
 import dev.baton.core.port.Election;
 import dev.baton.raft.Entry;
 import dev.baton.raft.Event;
@@ -62,15 +61,20 @@ final class EntryApplier {
   private boolean isLeader;
   private boolean isUrgent;
 
+  /** Whether an entry waits for a peer's archive. The gate then fetches for its successors too. */
+  private boolean isFetching;
+
   private volatile long appliedIndex;
   private volatile boolean isWitness;
   private volatile @Nullable GuardedStore loadedStore;
 
   private volatile boolean isStopped;
+  private volatile @Nullable ArchiveSource archiveSource;
 
   // Confined to the shard's executor.
   private boolean isListenerLeading;
   private @Nullable GuardedStore listenerStore;
+  private @Nullable EntryGate gate;
 
   /** {@code applyListener} runs on the shard's executor after each entry. */
   EntryApplier(
@@ -93,7 +97,7 @@ final class EntryApplier {
     return isWitness;
   }
 
-  /** Returns whether the listener has loaded a store that is complete. */
+  /** Returns whether the listener has loaded a store that has the live tasks. */
   boolean hasState() {
     return loadedStore != null;
   }
@@ -124,9 +128,16 @@ final class EntryApplier {
     return isCandidate;
   }
 
-  /** Blocks until the listener has loaded {@code store}. The log must hold what that lacks. */
-  void loadState(RocksStateStore store) {
-    Snapshot applied = StoreDescriptors.describeStore(store);
+  /**
+   * Blocks until the listener has loaded {@code store}. The log must hold the entries that it
+   * lacks, and {@code source} supplies its archive unless that is complete.
+   */
+  void loadState(RocksStateStore store, @Nullable ArchiveSource source) {
+    archiveSource = source;
+    Snapshot applied =
+        source == null
+            ? StoreDescriptors.describeStore(store)
+            : StoreDescriptors.decodeDescriptor(source.getArchive().getLastWrite());
     Snapshot snapshot = context.log().getSnapshot();
     // Only configurations lie between the snapshot's store index and its position.
     Snapshot start =
@@ -136,10 +147,12 @@ final class EntryApplier {
             : applied;
     long startIndex = start.position().index();
     var guardedStore =
-        new GuardedStore(store, start, this::checkRunning, context.blockingExecutor());
+        new GuardedStore(store, source, start, this::checkRunning, context.blockingExecutor());
     runAndWait(
         () -> {
           listenerStore = guardedStore;
+          gate =
+              new EntryGate(listener, guardedStore, source, this::deliverEvent, this::finishEntry);
           listener.onStateLoaded(guardedStore);
           appliedIndex = startIndex;
         });
@@ -190,19 +203,30 @@ final class EntryApplier {
     return saveState()
         .thenApplyAsync(
             _ -> {
-              long storeIndex = store.getDelegate().getAppliedIndex();
+              long storeIndex = store.getWrittenIndex();
               store.getDelegate().flush();
               return new SnapshotIndexes(index, storeIndex);
             },
             context.blockingExecutor());
   }
 
+  /** Starts to fetch what a proposed entry reads, so that this overlaps its commit. */
+  void prefetchRecords(EntryPayload payload) {
+    ArchiveSource source = archiveSource;
+    if (source != null && !source.getArchive().isComplete()) {
+      deliverEvent(() -> requireNonNull(gate).prefetchRecords(payload));
+    }
+  }
+
   void startLeadership(Election election) {
     deliverEvent(
-        () -> {
-          isListenerLeading = true;
-          listener.onLeadershipStarted(election);
-        });
+        () ->
+            requireNonNull(gate)
+                .runAfterEntries(
+                    () -> {
+                      isListenerLeading = true;
+                      listener.onLeadershipStarted(election);
+                    }));
   }
 
   void stopLeadership() {
@@ -270,23 +294,29 @@ final class EntryApplier {
   }
 
   private void deliverPendingEntries() {
-    while (!pendingEntries.isEmpty() && (isUrgent || !isCatchingUp || enqueuedCount == 0)) {
+    while (!pendingEntries.isEmpty()
+        && (isUrgent || isFetching || !isCatchingUp || enqueuedCount == 0)) {
       Entry entry = pendingEntries.remove();
       enqueuedIndex++;
       enqueuedCount++;
-
-      deliverEvent(() -> applyEntry(entry));
+      deliverEvent(() -> submitEntry(entry));
     }
     isCatchingUp &= enqueuedIndex < commitIndex;
   }
 
-  // Decompresses on the shard's executor, so that apply finds the bytes in its processor's cache.
-  private void applyEntry(Entry entry) {
-    requireNonNull(listenerStore).recordEntry(entry);
-    if (entry.payload() instanceof EntryPayload payload) {
-      payload.consumeEntry(
-          bytes -> listener.onEntryCommitted(entry.index(), entry.term(), new EntryView(bytes)));
+  private void submitEntry(Entry entry) {
+    requireNonNull(gate).submitEntry(entry);
+    if (gate.hasWaitingEntries()) {
+      startFetching();
     }
+  }
+
+  private synchronized void startFetching() {
+    isFetching = true;
+    deliverPendingEntries();
+  }
+
+  private void finishEntry(Entry entry) {
     appliedIndex = entry.index();
     releaseEntry(entry);
     applyListener.run();
@@ -294,6 +324,7 @@ final class EntryApplier {
 
   private synchronized void releaseEntry(Entry entry) {
     enqueuedCount--;
+    isFetching = false;
     queuedBytes -= getWeightBytes(entry);
     deliverPendingEntries();
     // The periodic check renews the admission of a backlog.
@@ -346,6 +377,9 @@ final class EntryApplier {
   }
 
   private void notifyLeadershipStopped() {
+    if (gate != null) {
+      gate.cancelDeferredEvent();
+    }
     if (isListenerLeading) {
       isListenerLeading = false;
       listener.onLeadershipStopped();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.port.EventBatch;
 import dev.baton.core.port.EventRun;
 import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.MissingRecords;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateStore;
 import dev.baton.raft.Configuration;
@@ -14,11 +15,13 @@ import dev.baton.raft.Snapshot;
 import dev.baton.storage.format.SnapshotDescriptor;
 import dev.baton.storage.log.LogRecords;
 import dev.baton.storage.store.RocksStateStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +32,11 @@ import org.jspecify.annotations.Nullable;
  * Each write also saves the term and the configuration of its entry, and runs in the background.
  */
 final class GuardedStore implements StateStore {
+  /** Bounds the time for which an unpredicted read stops the executor's other shards. */
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
+
   private final RocksStateStore store;
+  private final @Nullable ArchiveSource source;
   private final BackgroundWriter writer;
   private final Runnable writeGuard;
 
@@ -39,11 +46,18 @@ final class GuardedStore implements StateStore {
   /**
    * Creates the listener's view of {@code store}.
    *
+   * @param source is null if the store has its archive
    * @param start describes the entry after which the delivery starts
    * @param writeGuard throws once the node has stopped
    */
-  GuardedStore(RocksStateStore store, Snapshot start, Runnable writeGuard, Executor executor) {
-    writer = new BackgroundWriter(store, executor);
+  GuardedStore(
+      RocksStateStore store,
+      @Nullable ArchiveSource source,
+      Snapshot start,
+      Runnable writeGuard,
+      Executor executor) {
+    writer = new BackgroundWriter(store, source == null ? store : source.getArchive(), executor);
+    this.source = source;
     this.store = store;
     this.writeGuard = writeGuard;
     changesByIndex.put(start.position().index(), start);
@@ -58,6 +72,11 @@ final class GuardedStore implements StateStore {
 
   RocksStateStore getDelegate() {
     return store;
+  }
+
+  /** Returns the index of the last write that has ended, also while the store counts as empty. */
+  long getWrittenIndex() {
+    return source == null ? store.getAppliedIndex() : source.getArchive().getLastWrite().getIndex();
   }
 
   /** Must precede the delivery of {@code entry}. */
@@ -92,6 +111,14 @@ final class GuardedStore implements StateStore {
   }
 
   @Override
+  public void awaitRecords(MissingRecords records) {
+    requireNonNull(source)
+        .fetchRecords(List.of(records))
+        .orTimeout(FETCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  @Override
   public void prefetchExpiries(byte[] expiredKey) {
     store.prefetchExpiries(expiredKey);
   }
@@ -117,6 +144,10 @@ final class GuardedStore implements StateStore {
     var position = new LogPosition(change.position().term(), appliedIndex);
     SnapshotDescriptor descriptor =
         LogRecords.encodeSnapshot(new Snapshot(position, change.configuration(), appliedIndex));
-    writer.submitMutations(mutations, () -> store.write(descriptor, mutations));
+    writer.submitMutations(
+        mutations,
+        source == null
+            ? () -> store.write(descriptor, mutations)
+            : () -> source.getArchive().write(descriptor, mutations));
   }
 }

@@ -131,8 +131,8 @@ public final class RaftNode {
   }
 
   /** See {@link EntryApplier#loadState}. */
-  public void loadState(RocksStateStore store) {
-    applier.loadState(store);
+  public void loadState(RocksStateStore store, @Nullable ArchiveSource source) {
+    applier.loadState(store, source);
   }
 
   /** Makes a {@link #loadState} in progress fail. */
@@ -239,6 +239,7 @@ public final class RaftNode {
   public void proposeEntry(long term, LogEntry entry) {
     EntryPayload payload = EntryPayload.serializeEntry(entry);
     loop.executeProposal(() -> runOnLeadership(current -> current.proposeEntry(term, payload)));
+    applier.prefetchRecords(payload);
   }
 
   public CompletableFuture<Void> awaitReadIndex() {

@@ -7,6 +7,8 @@ import dev.baton.replica.format.CheckpointManifest;
 import dev.baton.replica.format.CloseCheckpointRequest;
 import dev.baton.replica.format.OpenCheckpointRequest;
 import dev.baton.replica.format.PositionResponse;
+import dev.baton.replica.format.ReadArchiveRequest;
+import dev.baton.replica.format.ReadArchiveResponse;
 import dev.baton.replica.format.ReadChunkRequest;
 import dev.baton.replica.format.ReadChunkResponse;
 import dev.baton.replica.format.ReadHistoryRequest;
@@ -26,8 +28,10 @@ public record RpcMethod<Q extends Message, R extends Message>(
 
   public static final RpcMethod<ReadHistoryRequest, ReadHistoryResponse> READ_HISTORY =
       new RpcMethod<>(5, ReadHistoryRequest.parser(), ReadHistoryResponse.parser());
+  public static final RpcMethod<ReadArchiveRequest, ReadArchiveResponse> READ_ARCHIVE =
+      new RpcMethod<>(6, ReadArchiveRequest.parser(), ReadArchiveResponse.parser());
 
   // The envelopes of the Raft core have service ID 0.
   static final int FIRST_SERVICE_ID = 1;
-  static final int LAST_SERVICE_ID = 5;
+  static final int LAST_SERVICE_ID = 6;
 }

@@ -26,7 +26,7 @@ final class BackgroundWriterTest {
 
   private final Queue<Runnable> operations = new ArrayDeque<>();
   private final InMemoryStateStore store = new InMemoryStateStore();
-  private final BackgroundWriter writer = new BackgroundWriter(store, operations::add);
+  private final BackgroundWriter writer = new BackgroundWriter(store, store, operations::add);
 
   @Test
   void readsPendingIndexMutationsWithoutWaiting() {

@@ -8,6 +8,7 @@ import dev.baton.core.Shard;
 import dev.baton.core.apply.EntryView;
 import dev.baton.core.port.DelayMeter;
 import dev.baton.core.port.Election;
+import dev.baton.core.port.MissingRecords;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.port.WorkerLocality;
@@ -24,6 +25,7 @@ import dev.baton.replica.Replica;
 import dev.baton.replica.ReplicaListener;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -292,6 +294,11 @@ public final class ShardHost {
     @Override
     public void onStateLoaded(StateStore store) {
       shard.loadState(store);
+    }
+
+    @Override
+    public Set<MissingRecords> listMissingRecords(EntryView entry) {
+      return shard.listMissingRecords(entry);
     }
 
     @Override

@@ -196,6 +196,10 @@ final class Database implements AutoCloseable {
     }
   }
 
+  int countUnmergedFiles(Family family) throws RocksDBException {
+    return Integer.parseInt(database.getProperty(getHandle(family), "rocksdb.num-files-at-level0"));
+  }
+
   Snapshot createSnapshot() {
     return database.getSnapshot();
   }

@@ -3,18 +3,16 @@ package dev.baton.storage.store;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.StateKeys;
-import java.util.List;
-import java.util.stream.Stream;
 
 /** The keys in [{@code fromKey}, {@code toKey}) of one keyspace. */
 public record KeyRange(Keyspace keyspace, ByteString fromKey, ByteString toKey) {
-  private static final ByteString END_KEY = ByteString.copyFrom(Database.END_KEY);
+  static final ByteString END_KEY = ByteString.copyFrom(Database.END_KEY);
 
-  /** Returns the ranges that apply reads: everything but the history. */
-  public static List<KeyRange> listStateRanges() {
-    return Stream.of(Keyspace.LIVE, Keyspace.INDEX)
-        .map(keyspace -> new KeyRange(keyspace, ByteString.EMPTY, END_KEY))
-        .toList();
+  static KeyRange forIndexPrefix(byte[] prefix) {
+    return new KeyRange(
+        Keyspace.INDEX,
+        ByteString.copyFrom(prefix),
+        ByteString.copyFrom(StateKeys.computePrefixEnd(prefix)));
   }
 
   public static KeyRange forHistory(long instance) {

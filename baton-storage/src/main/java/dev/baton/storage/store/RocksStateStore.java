@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.common.io.Closer;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
@@ -49,6 +50,10 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private static final byte[] BACKFILL_CURSOR_KEY = "backfill_cursor".getBytes(UTF_8);
   private static final byte[] RECENT_CURSOR_KEY = "recent_backfill_cursor".getBytes(UTF_8);
   private static final long INCOMPLETE_INDEX = -1;
+  private static final long PARTIAL_ARCHIVE_INDEX = -2;
+
+  /** Compactions start at up to 5 files in level 0, and writes are delayed from 20 on. */
+  private static final int MAX_UNMERGED_FILE_COUNT = 5;
 
   // A larger sync would delay those of the log.
   private static final long MAX_UNSYNCED_HISTORY_BYTES = 2 << 20;
@@ -77,6 +82,10 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   // Use of a closed native handle crashes the process, so closing excludes every operation.
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
   private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+
+  /** Those of {@link #openSnapshots} that read no history. */
+  private final Set<Snapshot> indexSnapshots = ConcurrentHashMap.newKeySet();
+
   private boolean closed;
 
   /**
@@ -134,6 +143,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
    */
   public long getAppliedIndex() {
     return readAppliedIndex(null);
+  }
+
+  /** Returns false while the chunks of a checkpoint are imported. */
+  public boolean hasLiveState() {
+    return getAppliedIndex() != INCOMPLETE_INDEX;
   }
 
   long readAppliedIndex(@Nullable Snapshot snapshot) {
@@ -231,11 +245,30 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
   /** Like {@link #write(long, List)}, and saves the term and lineage of the applied entry too. */
   public void write(SnapshotDescriptor descriptor, List<Mutation> mutations) {
+    writeEntries(descriptor.getIndex(), descriptor, mutations);
+  }
+
+  /** Like {@link #write(SnapshotDescriptor, List)}, but the import stays unfinished. */
+  void writeWithoutArchive(SnapshotDescriptor descriptor, List<Mutation> mutations) {
+    writeEntries(PARTIAL_ARCHIVE_INDEX, descriptor, mutations);
+  }
+
+  void deleteIndexRange(KeyRange range) {
+    writeMetadata(
+        batch ->
+            batch.deleteRange(
+                getHandle(Keyspace.INDEX),
+                range.fromKey().toByteArray(),
+                range.toKey().toByteArray()));
+  }
+
+  private void writeEntries(
+      long appliedIndex, SnapshotDescriptor descriptor, List<Mutation> mutations) {
     writeBatch(
         mutations,
         /* isImport= */ false,
         batch -> {
-          batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(descriptor.getIndex()));
+          batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(appliedIndex));
           batch.put(DESCRIPTOR_KEY, descriptor.toByteArray());
         });
   }
@@ -286,6 +319,13 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
           batch.put(BACKFILL_CURSOR_KEY, backfillCursor);
           batch.put(RECENT_CURSOR_KEY, recentBackfillCursor);
         });
+  }
+
+  /** Returns whether imports into the index must pause, before RocksDB would delay every write. */
+  public boolean hasCompactionBacklog() {
+    var fileCount = new AtomicInteger();
+    runOperation(() -> fileCount.setPlain(database.countUnmergedFiles(Family.INDEX)));
+    return fileCount.getPlain() > MAX_UNMERGED_FILE_COUNT;
   }
 
   /** Atomically applies mutations that belong to no log entry. Any thread may call this. */
@@ -413,9 +453,12 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
             // In a batch, so that each write precedes the flush or sets the flag again.
             var hasIndexGarbage = new AtomicBoolean();
             database.writeBatch(_ -> hasIndexGarbage.set(indexPayloads.takeGarbageFlag()));
-            if (!collectGarbage(/* includesErasure= */ true)) {
+            boolean hasOpenView = !listOpenSnapshots().isEmpty();
+            boolean isCollected = collectGarbage(/* includesErasure= */ true);
+            if (hasOpenView || !isCollected) {
               indexPayloads.restoreGarbageFlag();
-            } else if (hasIndexGarbage.get()) {
+            }
+            if (isCollected && hasIndexGarbage.get()) {
               database.compactRange(Family.INDEX_PAYLOADS, null, null);
             }
           } finally {
@@ -456,7 +499,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
           endFileNumber.setPlain(history.sealFile(batch));
           jobs.addAll(collector.listJobs(includesErasure));
         });
-    Set<Snapshot> earlierSnapshots = listOpenSnapshots();
+    Set<Snapshot> earlierSnapshots =
+        Set.copyOf(Sets.difference(listOpenSnapshots(), indexSnapshots));
     // Invariant: a chunk leaves its file only after its deletion has become durable.
     database.flush();
     collector.addSealedFiles(endFileNumber.getPlain());
@@ -470,12 +514,24 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
   /** Returns a view of the current contents that later writes do not change. */
   public StoreView openView() {
+    return openView(/* readsHistories= */ true);
+  }
+
+  /** Like {@link #openView()}, but deleted histories may leave their files while it is open. */
+  public StoreView openIndexView() {
+    return openView(/* readsHistories= */ false);
+  }
+
+  private StoreView openView(boolean readsHistories) {
     var snapshot = new AtomicReference<Snapshot>();
     runOperation(
         () -> {
           synchronized (openSnapshots) {
             snapshot.setPlain(database.createSnapshot());
             openSnapshots.add(snapshot.getPlain());
+            if (!readsHistories) {
+              indexSnapshots.add(snapshot.getPlain());
+            }
           }
         });
     return new StoreView(this, requireNonNull(snapshot.getPlain()));
@@ -512,6 +568,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     closeLock.readLock().lock();
     try {
       if (!closed && openSnapshots.remove(snapshot)) {
+        indexSnapshots.remove(snapshot);
         database.releaseSnapshot(snapshot);
       }
     } finally {

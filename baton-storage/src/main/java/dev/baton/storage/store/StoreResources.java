@@ -42,6 +42,14 @@ public final class StoreResources implements Closeable {
   private static final long TOTAL_WRITE_BUFFER_BYTES = 1L << 30;
   private static final long WRITE_BUFFER_BYTES = 32L << 20;
 
+  /** A flush has under 1 MiB of random keys, and each compaction of a few rewrites this level. */
+  private static final long INDEX_BASE_LEVEL_BYTES = 8L << 20;
+
+  /**
+   * Holds the tasks that change. Sleeping ones then lie in a level that few compactions rewrite.
+   */
+  private static final long LIVE_BASE_LEVEL_BYTES = 16L << 20;
+
   /** Each waits for the disk most of the time. */
   private static final int PREFETCH_THREAD_COUNT = 4;
 
@@ -145,13 +153,16 @@ public final class StoreResources implements Closeable {
       case DEFAULT, HISTORY, INDEX_PAYLOADS -> createFamilyOptions(createTableConfig());
       // Never read while it is written, so its write buffer is sorted only once, at the flush.
       case LIVE ->
-          createFamilyOptions(createTableConfig()).setMemTableConfig(new VectorMemTableConfig());
+          createFamilyOptions(createTableConfig())
+              .setMemTableConfig(new VectorMemTableConfig())
+              .setMaxBytesForLevelBase(LIVE_BASE_LEVEL_BYTES);
       case INDEX ->
           createFamilyOptions(createFilteredTableConfig())
               .setCompressionType(CompressionType.LZ4_COMPRESSION)
               .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
               .setBottommostCompressionOptions(
                   register(new CompressionOptions()).setLevel(1).setEnabled(true))
+              .setMaxBytesForLevelBase(INDEX_BASE_LEVEL_BYTES)
               .setMemtableWholeKeyFiltering(true)
               .setMemtablePrefixBloomSizeRatio(0.002);
       // Each flush spans the oldest and the newest tasks, so it overlaps the whole base level.

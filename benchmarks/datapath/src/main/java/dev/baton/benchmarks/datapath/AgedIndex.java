@@ -1,5 +1,6 @@
 package dev.baton.benchmarks.datapath;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.StateMachine;
@@ -17,6 +18,7 @@ import dev.baton.protocol.TaskSpecification;
 import dev.baton.storage.store.RocksStateStore;
 import dev.baton.storage.store.StoreResources;
 import dev.baton.storage.store.StoreView;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -29,6 +31,9 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.rocksdb.Env;
+import org.rocksdb.Priority;
 
 /**
  * Fills an index through apply, with six remembered IDs for each retained task as under the default
@@ -42,6 +47,7 @@ final class AgedIndex implements AutoCloseable {
   private static final int IMPORT_BATCH_KEY_COUNT = 16_000;
   private static final long ENTRY_INTERVAL_MILLIS = ENTRY_TASK_COUNT * Shards.SHARD_COUNT / 2;
   private static final Duration PREFETCH_DELAY = Duration.ofMillis(500);
+  private static final Duration COMPACTION_POLL_INTERVAL = Duration.ofSeconds(2);
   private static final Path THREAD_IO_FILE = Path.of("/proc/thread-self/io");
 
   private final StoreResources resources = new StoreResources();
@@ -90,37 +96,80 @@ final class AgedIndex implements AutoCloseable {
   }
 
   /**
-   * Writes the stores of a cluster whose shards have each run at the peak for {@code age}. A new
-   * cluster can start with a copy of {@code dataDirectory} on every server.
+   * Writes the stores of a cluster whose shards have each run at the peak for {@code idRetention}.
+   * A new cluster can start with a copy of {@code dataDirectory} on every server.
    */
-  static void generateStores(Path dataDirectory, int shardCount, Duration age) throws IOException {
+  static void generateStores(
+      Path dataDirectory,
+      int shardCount,
+      Duration retention,
+      Duration idRetention,
+      int sleepingTaskCount)
+      throws IOException {
+    Env.getDefault().setBackgroundThreads(shardCount, Priority.LOW);
+    Env.getDefault().setBackgroundThreads(shardCount, Priority.HIGH);
     IntFunction<Path> stateDirectory = shard -> dataDirectory.resolve("shards/" + shard + "/state");
     Files.createDirectory(dataDirectory);
     for (int shard = 0; shard < shardCount; shard++) {
       Files.createDirectories(stateDirectory.apply(shard));
     }
-    long taskCount = age.toMillis() / ENTRY_INTERVAL_MILLIS * ENTRY_TASK_COUNT;
+    // The first leader's clock starts at the wall clock's time, when the oldest records are due.
+    long startMillis = System.currentTimeMillis() - idRetention.toMillis();
     IntStream.range(0, shardCount)
         .parallel()
         .forEach(
             shard -> {
               try (var index = new AgedIndex(stateDirectory.apply(shard), shard, shardCount)) {
-                index.finishTasks(taskCount * 6 / 7, /* historyRetentionMillis= */ 0);
-                index.finishTasks(taskCount / 7, Long.MAX_VALUE);
+                index.rememberIds(startMillis, idRetention.minus(retention));
+                index.finishTasks(computeTaskCount(retention), Long.MAX_VALUE);
+                index.startSleepingTasks(sleepingTaskCount / shardCount);
                 index.detachFromLog();
+                awaitCompactions(stateDirectory.apply(shard));
               }
             });
     System.out.printf(
         Locale.ROOT,
         "tasks_per_shard=%d first_shard_bytes=%s%n",
-        taskCount,
+        computeTaskCount(idRetention),
         StoreSizes.measureSizes(stateDirectory.apply(0)));
+  }
+
+  private static long computeTaskCount(Duration period) {
+    return period.toMillis() / ENTRY_INTERVAL_MILLIS * ENTRY_TASK_COUNT;
+  }
+
+  private void rememberIds(long startMillis, Duration period) {
+    new RememberedIds(store, computeTaskCount(period)).importIds(startMillis, period);
+    applyEntry(startEntry().setTimeMillis(startMillis + period.toMillis()).build());
+  }
+
+  private void startSleepingTasks(int taskCount) {
+    for (int count = 0; count < taskCount; count += ENTRY_TASK_COUNT) {
+      LogEntry.Builder entry = startEntry().setTimeMillis(state.getTimeMillis());
+      for (int number = 1; number <= ENTRY_TASK_COUNT; number++) {
+        SleepingTasks.addTask(
+            entry, generateTaskId(), state.getRecord().getLastInstance() + number, random);
+      }
+      applyEntry(entry.build());
+    }
   }
 
   /** Lets a log that starts at index 1 continue the state. */
   private void detachFromLog() {
     state.saveChanges();
     store.write(/* appliedIndex= */ 0, List.of());
+    store.flush();
+  }
+
+  /** Returns once the size of the files has stopped changing. */
+  private static void awaitCompactions(Path directory) {
+    long previousBytes;
+    long sizeBytes = -1;
+    do {
+      Uninterruptibles.sleepUninterruptibly(COMPACTION_POLL_INTERVAL);
+      previousBytes = sizeBytes;
+      sizeBytes = Stream.of(directory.toFile().listFiles()).mapToLong(File::length).sum();
+    } while (sizeBytes != previousBytes);
   }
 
   @Override

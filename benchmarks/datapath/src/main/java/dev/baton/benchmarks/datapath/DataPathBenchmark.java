@@ -14,18 +14,20 @@ public final class DataPathBenchmark {
   private DataPathBenchmark() {}
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    if (arguments.length == 4 && arguments[0].equals("generate")) {
+    if (arguments.length == 6 && arguments[0].equals("generate")) {
       AgedIndex.generateStores(
           Path.of(arguments[1]),
           Integer.parseInt(arguments[2]),
-          Duration.ofMinutes(Long.parseLong(arguments[3])));
+          Duration.ofMinutes(Long.parseLong(arguments[3])),
+          Duration.ofMinutes(Long.parseLong(arguments[4])),
+          Integer.parseInt(arguments[5]));
       return;
     }
     boolean hasShardCount = arguments.length == 3 && arguments[0].equals("replay");
     if ((arguments.length != 2 && !hasShardCount)
         || !List.of("record", "replay", "retain", "age", "sleep").contains(arguments[0])) {
       System.err.println(
-          "Usage: benchmarks/datapath/run record|retain FILE, replay FILE [SHARD_COUNT], age ID_COUNT, sleep TASK_COUNT, or generate DIRECTORY SHARD_COUNT AGE_MINUTES");
+          "Usage: benchmarks/datapath/run record|retain FILE, replay FILE [SHARD_COUNT], age ID_COUNT, sleep TASK_COUNT, or generate DIRECTORY SHARD_COUNT RETENTION_MINUTES ID_RETENTION_MINUTES SLEEPING_TASK_COUNT");
       System.exit(2);
     }
     // The directory is beside FILE, or in the working directory.

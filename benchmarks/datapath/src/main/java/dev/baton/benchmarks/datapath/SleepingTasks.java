@@ -20,12 +20,14 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Random;
 import java.util.UUID;
+import java.util.random.RandomGenerator;
 
 /**
  * Measures what a task that sleeps costs one replica: memory, the collector's work and a restart.
  */
 final class SleepingTasks {
   private static final int ENTRY_TASK_COUNT = 100;
+  private static final long MIN_SLEEP_MILLIS = Duration.ofDays(1).toMillis();
   private static final long MAX_SLEEP_MILLIS = Duration.ofDays(30).toMillis();
 
   private SleepingTasks() {}
@@ -58,7 +60,8 @@ final class SleepingTasks {
               .setSequence(index)
               .setTimeMillis(1_800_000_000_000L + index);
       for (int count = 1; count <= ENTRY_TASK_COUNT; count++) {
-        addTask(entry, state.getRecord().getLastInstance() + count, random);
+        String taskId = new UUID(random.nextLong(), random.nextLong()).toString();
+        addTask(entry, taskId, state.getRecord().getLastInstance() + count, random);
       }
       stateMachine.applyEntry(index, /* term= */ 1, entry.build());
     }
@@ -68,8 +71,8 @@ final class SleepingTasks {
         "A task does not sleep");
   }
 
-  private static void addTask(LogEntry.Builder entry, long instance, Random random) {
-    String taskId = new UUID(random.nextLong(), random.nextLong()).toString();
+  static void addTask(
+      LogEntry.Builder entry, String taskId, long instance, RandomGenerator random) {
     entry
         .addCommandsBuilder()
         .setRequestId(random.nextLong())
@@ -86,7 +89,7 @@ final class SleepingTasks {
             StepDefinition.newBuilder()
                 .setName("wait")
                 .setKind(STEP_KIND_SLEEP)
-                .setDurationMillis(random.nextLong(MAX_SLEEP_MILLIS)))
+                .setDurationMillis(random.nextLong(MIN_SLEEP_MILLIS, MAX_SLEEP_MILLIS)))
         .setBlockedAtCompletedCount(0);
   }
 

@@ -1,0 +1,42 @@
+package dev.baton.replica.catchup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.Test;
+
+class CopySchedulerTest {
+  private final CopyScheduler scheduler = new CopyScheduler(/* processorCount= */ 16);
+
+  @Test
+  void limitsWorkToEighthWhileServerIsBusyAndRecoversAfterward() {
+    scheduler.setBusyCondition(() -> true);
+    adjustRate(/* count= */ 10);
+    assertThat(scheduler.getWorkLimit()).isCloseTo(0.25, within(1e-6));
+
+    scheduler.setBusyCondition(() -> false);
+    adjustRate(/* count= */ 50);
+    assertThat(scheduler.getWorkLimit()).isCloseTo(2, within(1e-6));
+  }
+
+  @Test
+  void defersOtherCopiesOnlyWhileCheckpointIsPending() {
+    // Its waits throw instead of blocking.
+    var closedClient = new CatchUpClient(/* channel= */ null, () -> true);
+
+    try (var _ = scheduler.startCheckpoint(closedClient)) {
+      assertThatThrownBy(() -> scheduler.awaitCheckpoints(closedClient))
+          .isInstanceOf(CancellationException.class);
+    }
+
+    scheduler.awaitCheckpoints(closedClient);
+  }
+
+  private void adjustRate(int count) {
+    for (int index = 0; index < count; index++) {
+      scheduler.adjustRate();
+    }
+  }
+}

@@ -1,0 +1,55 @@
+# Running tasks before the archive has arrived
+
+## Problem
+
+The **archive** is the index of finished tasks and remembered IDs: 120 GB in a region after a week at the peak. Apply reads it, so a replica with an empty disk, or one that had been away for
+a few minutes, copied all of it first. That was an estimated 40 to 70 minutes in which it led no shard, and another failure left one region to carry the whole load. The target is 5 minutes.
+
+## Options
+
+The first two were compared by listing what each must change. Only the last was built in this tree.
+
+| | Finished tasks as immutable files outside the replicated state | [86bc872's partial index](partial-index.md) | **The partial archive** |
+|---|---|---|---|
+| A repeated start, during the copy | The leader writes its lookup into the entry. A leader without the files asks a peer. | A peer's view | A peer's view |
+| A late report, conflict, signal or deletion for a finished task | The entry must carry the record, which becomes live again. Each applier needs that rule. | Unchanged | Unchanged |
+| Expiry | Local and by file, so off the shard's thread. A conflict or a webhook's outcome delays single tasks. | Unchanged | Unchanged |
+| Lookups among a week's files | Need merged files with filters, which is a second LSM tree | RocksDB | RocksDB |
+| Erasure of labels and payloads | Rewrites the files | Unchanged | Unchanged |
+| Released formats | A migration of 120 GB. The old appliers stay for old entries. | Nothing | Nothing |
+| A read that nobody foresaw | Replicas diverge silently | One blocked round trip | One blocked round trip |
+| CPU for the copy | Little | An import of each key | An import of each key |
+
+The files looked simpler because finished tasks look immutable. They are not, and a new leader needs the lookup on a peer in any case. What the files would gain is a cheaper copy and a cheaper expiry.
+The deciding row was the unforeseen read: child tasks and updates were added on the same day, both read finished tasks in apply, and neither needed a line for this design.
+
+## Design
+
+**A key that no entry has written since the checkpoint has the same value at every log index from the checkpoint's to the replica's own, so a peer's view at any of those can supply it.**
+That is 86bc872's invariant. These parts are simpler:
+
+| | 86bc872 | Now |
+|---|---|---|
+| Starts | Every replica fetched two keys for each | A follower needs none, because the [leader's lookup](flat-state.md) is in the entry. |
+| Views | The receiver opened, probed, renewed and closed them. | A request names a range of indexes, and the peer selects and renews its own views. |
+| Writes | A marker for every written or fetched key | A tombstone for a deleted key that is still missing. Fetched keys are in a cache. |
+| Prediction | A list of commands, with cursors of its own, on other threads | The shard's thread tries the reads on the current state, and collects what throws. Any field `task_id` counts. |
+| A leader without a peer | Discarded the copy after 2 s | Stops leading after 2 s, and discards it after 30 s |
+
+- **An entry that lacks records waits outside the shard's thread**, and its successors are fetched for meanwhile. A leader fetches when it proposes, so the round trip overlaps the commit.
+- **The store counts as empty until the copy ends**: after a restart, as a source, and for the release of log entries. So no crash needs a recovery of its own.
+- **An archive of up to 4 MiB is copied before the load**, by the same requests. A small cluster therefore never depends on a peer.
+- **Conflicts** extend old histories. The sender used to find them while it sent the index. The receiver now scans its own copy, before it counts as a copy.
+
+## What remains
+
+- A restart begins the archive again, and so does an outage that is long enough for a checkpoint. Resuming needs a view that is not newer than the store.
+- While a second region is down, the others retain their log until the archive is complete.
+- A leader without its archive can send its snapshot to a follower that lacks earlier entries. That follower keeps its store until a peer with an archive opens a checkpoint.
+- The copy imports keys, and RocksDB compacts them. Only the import is paced.
+
+## Pacing
+
+A return from an empty disk had caused stalls for 58 s. Senders read at full speed on one thread, and each restored shard imported histories on a thread of its own while others still waited for their checkpoints.
+`CopyScheduler` now counts the time of all reads and background imports against one limit, which falls by 30% every 250 ms while the server has no spare capacity, down to an eighth of a thread.
+A limit on time needs no figure for the disk, the link or the payloads. The gain of the pacing alone was not measured.
