@@ -1,7 +1,9 @@
 package dev.baton.cli.booking;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.json.JsonObject;
@@ -38,7 +40,7 @@ final class BookingProviders implements AutoCloseable {
 
   /** Returns the reference in the reply to {@code POST /resource}. */
   static String createReference(String resource, String bookingId) {
-    return resource + "-" + bookingId;
+    return resource.replace('/', '-') + "-" + bookingId;
   }
 
   /** Returns the {@code providers} section of the cluster configuration. */
@@ -75,6 +77,12 @@ final class BookingProviders implements AutoCloseable {
   /** Returns the request lines of the applied effects, in order. */
   synchronized List<String> listEffects(String bookingId) {
     return List.copyOf(effectsByBookingId.get(bookingId));
+  }
+
+  /** Returns the effects whose Booking-Id starts with {@code prefix}, by that ID. */
+  synchronized ListMultimap<String, String> groupEffects(String prefix) {
+    return ImmutableListMultimap.copyOf(
+        Multimaps.filterKeys(effectsByBookingId, id -> id.startsWith(prefix)));
   }
 
   @Override

@@ -1,9 +1,12 @@
 package dev.baton.cli.booking;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import dev.baton.harness.cluster.BatonSystem;
 import dev.baton.harness.cluster.ClusterLayout;
@@ -23,11 +26,14 @@ import dev.baton.harness.workload.Settings;
 import dev.baton.sdk.BatonClient;
 import dev.baton.sdk.ClusterEndpoint;
 import dev.baton.sdk.FailoverHttpClient;
+import dev.baton.sdk.Schedule;
 import dev.baton.sdk.TaskStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,20 +43,26 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.LongStream;
 
 /**
  * Runs examples/booking on the test cluster. Region a is lost directly after it has received the
  * new release, so its bookings move back to the previous release before the deployment continues.
  * Throughout, every third customer cancels while the capture's outcome is unknown, and the ledger
- * refuses the first writes of every fourth booking.
+ * refuses the first writes of every fourth booking. Two in five customers change a leg, and a
+ * schedule starts a settlement every second.
  */
 public final class BookingScenario {
   private static final String IN_SANDBOX_ARGUMENT = "--in-sandbox";
   private static final String PREVIOUS_MAIN_CLASS = "com.example.booking.PreviousRelease";
   private static final String CURRENT_MAIN_CLASS = "com.example.booking.BookingWorker";
+  private static final String SCHEDULE_ID = "settlement";
   private static final long SEED = 1;
   private static final int BOOKINGS_PER_PHASE = 80;
   private static final int MAX_BOOKINGS_BEFORE_CRASH = 6 * BOOKINGS_PER_PHASE;
+  private static final DateTimeFormatter DUE_TIME_FORMAT =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmssX");
   private static final Duration START_INTERVAL = Duration.ofMillis(125);
   private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
@@ -123,6 +135,11 @@ public final class BookingScenario {
 
   private void runPhases() throws IOException, InterruptedException {
     List<Host> hosts = cluster.getHosts();
+    client.putSchedule(
+        SCHEDULE_ID,
+        Schedule.ofInterval(Duration.ofSeconds(1)).withOverlapAllowed(),
+        "settle-payments",
+        "EUR");
     startBookings("All regions run the previous release");
     deployRelease(hosts.getFirst());
     do {
@@ -165,7 +182,13 @@ public final class BookingScenario {
     for (int index = 0; index < BOOKINGS_PER_PHASE; index++) {
       var customer =
           new Customer(
-              client, providers, ledger, "trip-" + bookings.size(), index % 3 == 0, index % 4 == 0);
+              client,
+              providers,
+              ledger,
+              "trip-" + bookings.size(),
+              index % 3 == 0,
+              index % 4 == 0,
+              index % 5 < 2);
       boolean spansDeployment = index % 10 == 0;
       if (!spansDeployment) {
         promptlyConfirmedIds.add(customer.bookingId());
@@ -198,7 +221,30 @@ public final class BookingScenario {
     assertThat(page.path("tasks").findValuesAsText("id")).containsExactly(bookingId);
   }
 
-  private void checkBookings() throws IOException, InterruptedException, ExecutionException {
+  /** Returns the number of due times, each of which must have reached the provider once. */
+  private int checkSettlements() throws InterruptedException {
+    long startedCount = client.getSchedule(SCHEDULE_ID).startedCount();
+    client.deleteSchedule(SCHEDULE_ID);
+    await()
+        .atMost(SEARCH_TIMEOUT)
+        .until(() -> providers.groupEffects(SCHEDULE_ID).size() >= startedCount);
+    ListMultimap<String, String> effectsByTaskId = providers.groupEffects(SCHEDULE_ID);
+    List<Long> dueSeconds =
+        effectsByTaskId.entries().stream()
+            .map(Map.Entry::getKey)
+            .map(taskId -> Splitter.on('-').splitToList(taskId).get(1))
+            .map(time -> ZonedDateTime.parse(time, DUE_TIME_FORMAT).toEpochSecond())
+            .sorted()
+            .toList();
+    assertThat(dueSeconds)
+        .hasSizeGreaterThanOrEqualTo((int) startedCount)
+        .isEqualTo(
+            LongStream.rangeClosed(dueSeconds.getFirst(), dueSeconds.getLast()).boxed().toList());
+    return dueSeconds.size();
+  }
+
+  private void checkBookings()
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
     List<TaskStatus> statuses = new ArrayList<>();
     for (Future<TaskStatus> booking : bookings.values()) {
       statuses.add(booking.get());
@@ -219,11 +265,13 @@ public final class BookingScenario {
         .as("bookings of the previous release")
         .isStrictlyBetween(0L, (long) statuses.size());
     System.out.printf(
-        "PASSED: %d bookings, %d begun by the previous release, %d cancelled during an unknown capture, %d with a retried ledger write, %d emails listed as unresolved%n",
+        "PASSED: %d bookings, %d begun by the previous release, %d cancelled during an unknown capture, %d with a retried ledger write, %d with a changed leg, %d settlements, %d emails listed as unresolved%n",
         statuses.size(),
         previousReleaseCount,
         bookings.keySet().stream().filter(Customer::cancelsDuringCapture).count(),
         retriedCount,
+        bookings.keySet().stream().filter(Customer::changesLeg).count(),
+        checkSettlements(),
         statuses.stream()
             .flatMap(status -> status.steps().stream())
             .filter(step -> step.state().equals("unresolved"))

@@ -3,6 +3,8 @@ package dev.baton.cli.booking;
 import static dev.baton.cli.booking.BookingProviders.createReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import dev.baton.sdk.BatonClient;
 import dev.baton.sdk.TaskStatus;
 import java.io.IOException;
@@ -14,7 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Runs one booking as a client, and checks its final status against the providers' record. */
 record Customer(
@@ -23,17 +28,16 @@ record Customer(
     LedgerFiles ledger,
     String bookingId,
     boolean cancelsDuringCapture,
-    boolean hasLedgerOutage) {
+    boolean hasLedgerOutage,
+    boolean changesLeg) {
   private static final Duration STATUS_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(4);
   private static final Duration DISCLOSURE_DELAY = Duration.ofSeconds(4);
   private static final Map<String, Object> TRIP =
       Map.of(
-          "flight",
-          "ZM12",
-          "hotel",
-          "Harbor Inn",
+          "legs",
+          List.of(createLeg(1), createLeg(2)),
           "price",
           new BigDecimal("419.90"),
           "cardToken",
@@ -42,7 +46,8 @@ record Customer(
           "ada@example.com");
 
   /** Confirms the offer once {@code confirmationGate} is open, and returns the final status. */
-  TaskStatus runBooking(CountDownLatch confirmationGate) throws IOException, InterruptedException {
+  TaskStatus runBooking(CountDownLatch confirmationGate)
+      throws IOException, InterruptedException, TimeoutException {
     if (cancelsDuringCapture) {
       providers.withholdCapture(bookingId);
     }
@@ -55,6 +60,9 @@ record Customer(
       ledger.unblockWrites(bookingId);
     }
     confirmationGate.await();
+    if (changesLeg) {
+      changeLeg();
+    }
     client.signalTask(bookingId, "customer-confirmed", true);
     if (cancelsDuringCapture) {
       awaitStatus(
@@ -71,7 +79,41 @@ record Customer(
                 && status.steps().stream().noneMatch(step -> step.state().equals("pending")));
   }
 
-  void checkBooking(TaskStatus status) throws IOException {
+  /**
+   * Replaces the first leg. A repeat must get the same answer, also after the booking has ended.
+   */
+  private void changeLeg() throws InterruptedException, TimeoutException {
+    Map<String, Object> change = Map.of("index", 0, "leg", createLeg(3));
+    assertThat(
+            client
+                .updateTask(
+                    bookingId, "change-leg", "first", change, JsonNode.class, STATUS_TIMEOUT)
+                .path("seat")
+                .asText())
+        .isEqualTo(createReference("flights/ZM3/holds", bookingId));
+  }
+
+  private static Map<String, String> createLeg(int number) {
+    return Map.of("flight", "ZM" + number, "hotel", "inn-" + number);
+  }
+
+  private static List<String> listHolds(int legNumber) {
+    return List.of(
+        "POST /flights/ZM" + legNumber + "/holds",
+        "POST /hotels/inn-" + legNumber + "/reservations");
+  }
+
+  private List<String> listReleases(int legNumber) {
+    return List.of(
+        "DELETE /reservations/"
+            + createReference("hotels/inn-" + legNumber + "/reservations", bookingId),
+        "DELETE /holds/" + createReference("flights/ZM" + legNumber + "/holds", bookingId));
+  }
+
+  void checkBooking(TaskStatus status) throws IOException, InterruptedException, TimeoutException {
+    if (changesLeg) {
+      changeLeg();
+    }
     List<String> effects = providers.listEffects(bookingId);
     String description = status + " with effects " + effects;
     for (String template : List.of("reminder", "itinerary", "cancellation")) {
@@ -90,12 +132,7 @@ record Customer(
     assertThat(status.state())
         .as(description)
         .isEqualTo(cancelsDuringCapture ? "cancelled" : "completed");
-    assertThat(bookingEffects.stream().limit(2))
-        .as(description)
-        .containsExactlyInAnyOrder("POST /holds", "POST /reservations");
-    assertThat(bookingEffects.stream().skip(2))
-        .as(description)
-        .containsExactlyElementsOf(listExpectedEffectsAfterHolds(status));
+    checkEffectOrder(bookingEffects, status, description);
     checkStepsOfNewRelease(status, description);
     if (!cancelsDuringCapture) {
       assertThat(status.result().path("payment").asText())
@@ -129,7 +166,7 @@ record Customer(
         .isIn(cancelsDuringCapture ? List.of("completed", "unresolved") : List.of(""));
     assertThat(status.labels())
         .as(description)
-        .containsEntry("reservation", createReference("reservations", bookingId));
+        .containsEntry("reservation", createReference("hotels/inn-1/reservations", bookingId));
   }
 
   private static boolean hasAuthorization(TaskStatus status) {
@@ -137,24 +174,38 @@ record Customer(
   }
 
   /** Every booking reaches its capture, so no authorization may be voided. */
-  private List<String> listExpectedEffectsAfterHolds(TaskStatus status) {
-    List<String> effects = new ArrayList<>(listExpectedEffectsAfterConfirmation());
+  private void checkEffectOrder(List<String> effects, TaskStatus status, String description) {
+    // The effects of one stage are parallel.
+    List<List<String>> stages = new ArrayList<>();
+    Consumer<List<String>> addInOrder = lines -> stages.addAll(Lists.partition(lines, 1));
+    stages.add(Stream.concat(listHolds(1).stream(), listHolds(2).stream()).toList());
     if (hasAuthorization(status)) {
-      effects.addFirst("POST /authorizations");
+      stages.add(List.of("POST /authorizations"));
     }
-    return effects;
-  }
-
-  private List<String> listExpectedEffectsAfterConfirmation() {
-    if (!cancelsDuringCapture) {
-      return List.of("POST /captures", "POST /tickets");
+    if (changesLeg) {
+      stages.add(listHolds(3));
+      addInOrder.accept(listReleases(1));
     }
-    return List.of(
-        "POST /captures",
-        BookingProviders.CAPTURE_DISCLOSED,
-        "POST /refunds",
-        "DELETE /reservations/" + createReference("reservations", bookingId),
-        "DELETE /holds/" + createReference("holds", bookingId));
+    if (cancelsDuringCapture) {
+      addInOrder.accept(
+          List.of("POST /captures", BookingProviders.CAPTURE_DISCLOSED, "POST /refunds"));
+      List<String> firstLegReleases = listReleases(changesLeg ? 3 : 1);
+      stages.add(Stream.concat(firstLegReleases.stream(), listReleases(2).stream()).toList());
+      assertThat(effects)
+          .as(description)
+          .containsSubsequence(firstLegReleases)
+          .containsSubsequence(listReleases(2));
+    } else {
+      addInOrder.accept(List.of("POST /captures", "POST /tickets"));
+    }
+    assertThat(effects).as(description).hasSize(stages.stream().mapToInt(List::size).sum());
+    int startIndex = 0;
+    for (List<String> stage : stages) {
+      assertThat(effects.subList(startIndex, startIndex + stage.size()))
+          .as(description)
+          .containsExactlyInAnyOrderElementsOf(stage);
+      startIndex += stage.size();
+    }
   }
 
   private TaskStatus awaitStatus(Predicate<TaskStatus> condition) throws InterruptedException {

@@ -25,6 +25,8 @@ public final class BookingWorker {
     BatonWorker.builder(endpoint, arguments[0])
         .registerTaskType(
             BookTrip.TYPE, 1, Trip.class, factory.apply(new FileLedger(Path.of(arguments[1]))))
+        .registerTaskType(HoldLeg.TYPE, 1, Leg.class, new HoldLeg())
+        .registerTaskType(SettlePayments.TYPE, 1, String.class, new SettlePayments())
         .start()
         .runUntilShutdown();
   }

@@ -1,4 +1,6 @@
 package com.example.booking;
 
+import java.util.List;
+
 /** The result of a booking. */
-public record Confirmation(String ticket, String reservation, String payment) {}
+public record Confirmation(String ticket, List<LegHolds> legs, String payment) {}
