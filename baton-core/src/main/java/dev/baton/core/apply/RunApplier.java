@@ -7,6 +7,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
 import com.google.protobuf.ByteString;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
+import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.QueuedSignal;
@@ -118,6 +119,11 @@ record RunApplier(
               .clearReceivedSequence()
               .build();
       signals.saveValue(nextRun, moved, state.getAttachments().readSignalValue(earlierRun, signal));
+      state
+          .getAttachments()
+          .deleteValue(
+              earlierRun,
+              StateKeys.encodeSignalValueKey(earlierRun.getInstance(), signal.getSequence()));
       movedSignals.add(moved);
     }
     state

@@ -28,7 +28,10 @@ import java.util.function.Consumer;
 final class ScheduleRunner {
 
   private static final long RETRY_DELAY_MILLIS = 250;
-  private static final int MAX_COUNT_PER_TICK = 32;
+
+  /** Bounds the time that the searches for due times take from the shard's other work. */
+  private static final int MAX_COUNT_PER_TICK = 8;
+
   private static final int MAX_PROPOSED_BYTES = 4 << 20;
 
   /** Admits 512 small proposals. */

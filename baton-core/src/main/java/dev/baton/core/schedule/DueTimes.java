@@ -9,6 +9,8 @@ import com.cronutils.model.time.ExecutionTime;
 import com.cronutils.parser.CronParser;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import dev.baton.protocol.DueTime;
 import dev.baton.protocol.Durations;
@@ -23,6 +25,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,25 +39,27 @@ public final class DueTimes {
   private static final CronParser PARSER =
       new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX));
 
-  private final ExecutionTime expression;
+  private static final int FIELD_COUNT = 5;
+
+  private record Search(String cron, LocalDateTime after) {}
+
+  /** A search takes up to a millisecond, and schedules that are due together often share one. */
+  private static final Cache<Search, LocalDateTime> MATCHES =
+      CacheBuilder.newBuilder().maximumSize(Schedules.MAX_COUNT_PER_SHARD).build();
+
+  private final String cron;
   private final boolean matchesEveryHour;
   private final ZoneRules rules;
 
   private DueTimes(String cron, ZoneRules rules) {
-    try {
-      expression = ExecutionTime.forCron(PARSER.parse(cron).validate());
-    } catch (RuntimeException e) {
-      throw new IllegalArgumentException(
-          "cron=\"%s\" is invalid, expected minute, hour, day of month, month and day of week: %s"
-              .formatted(cron, e.getMessage()),
-          e);
-    }
-    matchesEveryHour =
-        Splitter.on(CharMatcher.whitespace())
-            .omitEmptyStrings()
-            .splitToList(cron)
-            .get(1)
-            .equals("*");
+    List<String> fields =
+        Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(cron);
+    checkArgument(
+        fields.size() == FIELD_COUNT,
+        "cron=\"%s\" is invalid, expected minute, hour, day of month, month and day of week",
+        cron);
+    this.cron = cron;
+    matchesEveryHour = fields.get(1).equals("*");
     this.rules = rules;
   }
 
@@ -144,9 +149,26 @@ public final class DueTimes {
   }
 
   private LocalDateTime findLocalTime(LocalDateTime after) {
+    return MATCHES
+        .asMap()
+        .computeIfAbsent(
+            new Search(cron, after.truncatedTo(ChronoUnit.MINUTES)), DueTimes::runSearch);
+  }
+
+  private static LocalDateTime runSearch(Search search) {
+    ExecutionTime expression;
+    try {
+      expression = ExecutionTime.forCron(PARSER.parse(search.cron()).validate());
+    } catch (RuntimeException e) {
+      throw new IllegalArgumentException(
+          "cron=\"%s\" is invalid: %s".formatted(search.cron(), e.getMessage()), e);
+    }
     return expression
-        .nextExecution(after.truncatedTo(ChronoUnit.MINUTES).atZone(ZoneOffset.UTC))
-        .orElseThrow(() -> new IllegalArgumentException("cron matches no date"))
+        .nextExecution(search.after().atZone(ZoneOffset.UTC))
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "cron=\"%s\" matches no date".formatted(search.cron())))
         .toLocalDateTime();
   }
 

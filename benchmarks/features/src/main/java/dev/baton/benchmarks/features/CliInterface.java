@@ -42,6 +42,28 @@ final class CliInterface
   }
 
   @Override
+  public String updateTask(String taskId, String updateName, String updateId, String value)
+      throws Exception {
+    return runCommand(
+        value, "task", "update", taskId, updateName, "--update-id=" + updateId, "--value=@-");
+  }
+
+  @Override
+  public void putSchedule(String scheduleId, String cron) throws Exception {
+    runCommand("{\"steps\":[]}", "schedule", "put", scheduleId, "--cron=" + cron, "--input=@-");
+  }
+
+  @Override
+  public void deleteSchedule(String scheduleId) throws Exception {
+    runCommand("", "schedule", "delete", scheduleId);
+  }
+
+  @Override
+  public long countSchedules() throws Exception {
+    return runCommand("", "schedule", "list", "--limit=1000000").lines().skip(1).count();
+  }
+
+  @Override
   public void cancelTask(String taskId) throws Exception {
     runCommand("", "task", "cancel", taskId);
   }

@@ -27,6 +27,8 @@ public final class FeatureBenchmark implements Callable<Void> {
     BACKLOG,
     REPAIR,
     CHILDREN,
+    UPDATES,
+    SCHEDULES,
     WAITS,
     FINISHED,
     LIVE
@@ -70,6 +72,12 @@ public final class FeatureBenchmark implements Callable<Void> {
       split = ",",
       description = "children: the child counts of a parent.")
   private List<Integer> childCounts = List.of(1, 100, 1_000);
+
+  @Option(names = "--updates", split = ",", description = "updates: the update counts of a task.")
+  private List<Integer> updateCounts = List.of(10, 8_000);
+
+  @Option(names = "--schedules", split = ",", description = "schedules: schedule counts.")
+  private List<Integer> scheduleCounts = List.of(10, 10_000);
 
   @Option(names = "--waits", split = ",", description = "waits: the numbers of waiting clients.")
   private List<Integer> waitCounts = List.of(100, 10_000);
@@ -146,6 +154,9 @@ public final class FeatureBenchmark implements Callable<Void> {
           new ChildBenchmark(environment, client, repeatCount).measureCounts(childCounts);
         }
       }
+      case UPDATES -> new UpdateBenchmark(environment, repeatCount).measureCounts(updateCounts);
+      case SCHEDULES ->
+          new ScheduleBenchmark(environment, repeatCount).measureCounts(scheduleCounts);
       case WAITS -> {
         try (var resources = new ResourceScope()) {
           List<BatonClient> clients = new ArrayList<>();

@@ -70,6 +70,30 @@ final class HttpInterface
   }
 
   @Override
+  public String updateTask(String taskId, String updateName, String updateId, String value)
+      throws Exception {
+    String target = "/v1/tasks/%s/updates/%s/%s?wait=60s".formatted(taskId, updateName, updateId);
+    return sendRequest(HttpMethod.PUT, target, value).toString();
+  }
+
+  @Override
+  public void putSchedule(String scheduleId, String cron) throws Exception {
+    var body =
+        JsonObject.of("type", "plan", "input", JsonObject.of("steps", List.of()), "cron", cron);
+    sendRequest(HttpMethod.PUT, "/v1/schedules/" + scheduleId, body.encode());
+  }
+
+  @Override
+  public void deleteSchedule(String scheduleId) throws Exception {
+    sendRequest(HttpMethod.DELETE, "/v1/schedules/" + scheduleId, "");
+  }
+
+  @Override
+  public long countSchedules() throws Exception {
+    return listItems("schedules", "", "id", Integer.MAX_VALUE).size();
+  }
+
+  @Override
   public void cancelTask(String taskId) throws Exception {
     sendRequest(HttpMethod.POST, "/v1/tasks/" + taskId + "/cancel", "");
   }

@@ -3,7 +3,10 @@ package dev.baton.benchmarks.features;
 import com.google.protobuf.ByteString;
 import dev.baton.sdk.BatonClient;
 import dev.baton.sdk.JsonPayload;
+import dev.baton.sdk.Schedule;
 import java.io.IOException;
+import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 
 /** Calls the first server through {@link BatonClient}. */
@@ -36,6 +39,32 @@ final class SdkInterface implements UserInterface.Client, UserInterface.Repairer
         "Status",
         (taskId, stepCount) ->
             UserInterface.checkCount(client.getStatus(taskId).steps().size(), stepCount));
+  }
+
+  @Override
+  public String updateTask(String taskId, String updateName, String updateId, String value)
+      throws Exception {
+    var payload = new JsonPayload(ByteString.copyFromUtf8(value));
+    return client
+        .updateTask(taskId, updateName, updateId, payload, JsonPayload.class, Concurrency.TIMEOUT)
+        .bytes()
+        .toStringUtf8();
+  }
+
+  @Override
+  public void putSchedule(String scheduleId, String cron) throws Exception {
+    client.putSchedule(
+        scheduleId, Schedule.ofCron(cron, ZoneOffset.UTC), "plan", Map.of("steps", List.of()));
+  }
+
+  @Override
+  public void deleteSchedule(String scheduleId) throws Exception {
+    client.deleteSchedule(scheduleId);
+  }
+
+  @Override
+  public long countSchedules() throws Exception {
+    return client.listSchedules().size();
   }
 
   @Override

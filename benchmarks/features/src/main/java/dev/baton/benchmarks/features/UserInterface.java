@@ -23,6 +23,17 @@ interface UserInterface {
     void startPlan(String taskId, String plan) throws Exception;
 
     void signalTask(String taskId, String signalName, String value) throws Exception;
+
+    /** Returns a text that contains the JSON of the answer. */
+    String updateTask(String taskId, String updateName, String updateId, String value)
+        throws Exception;
+
+    /** Its tasks are empty plans. */
+    void putSchedule(String scheduleId, String cron) throws Exception;
+
+    void deleteSchedule(String scheduleId) throws Exception;
+
+    long countSchedules() throws Exception;
   }
 
   /** An interface for operators. */
