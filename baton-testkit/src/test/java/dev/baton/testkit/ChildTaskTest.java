@@ -13,7 +13,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.admission.Resource;
+import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.TaskSnapshot;
 import dev.baton.sdk.ChildFuture;
 import dev.baton.sdk.ChildTask;
 import dev.baton.sdk.ChildTaskFailedException;
@@ -23,6 +25,7 @@ import dev.baton.sdk.StartOptions;
 import dev.baton.sdk.TaskDefinition;
 import dev.baton.sdk.TaskFailedException;
 import dev.baton.sdk.plan.PlanTask;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +145,66 @@ class ChildTaskTest extends EnvironmentFixture {
 
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
     assertThat(listAppliedEffects()).containsExactly("POST /seat", "DELETE /seat-1");
+  }
+
+  @Test
+  void compensatesAChildThatCompletesDespiteTheCancellation() throws IOException {
+    provider.stubReply("POST /seat", createReply("seat").withLatency(Duration.ofSeconds(5)));
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              context.runChildTask("seat", createLeg("seat"));
+              return context.awaitSignal("confirmed", String.class);
+            });
+    environment.advanceTime(Duration.ofSeconds(1));
+
+    task.cancel();
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_CANCELLED);
+    assertThat(listAppliedEffects()).containsExactly("POST /seat", "DELETE /seat-1");
+    assertThat(TaskSnapshot.parseFrom(task.getChild("seat").exportHistory()).getEventsList())
+        .filteredOn(HistoryEvent::hasCancelRequested)
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "TAKEOVERS"})
+  void awaitAnyReturnsTheChildThatEndsFirst(Faults faults) {
+    injectFaults(faults);
+    provider.stubReply("POST /seat", createReply("seat").withLatency(Duration.ofSeconds(5)));
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              ChildFuture<Resource> seat = context.startChildTask("seat", createLeg("seat"));
+              return context
+                      .awaitAny(List.of(seat, context.startChildTask("room", createLeg("room"))))
+                      .get()
+                      .id()
+                  + seat.get().id();
+            });
+
+    assertThat(task.awaitResult(String.class)).isEqualTo("room-1seat-1");
+  }
+
+  @Test
+  void omitsResultsBeyondTheParentsHistoryLimit() {
+    environment.deployTaskType(
+        "report", 1, String.class, (context, input) -> "x".repeat(Limits.MAX_PAYLOAD_BYTES - 2));
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              var reports =
+                  IntStream.range(0, 41)
+                      .mapToObj(
+                          index ->
+                              context.startChildTask(
+                                  "report-" + index, ChildTask.of("report", input, String.class)))
+                      .toList();
+              return reports.stream().mapToInt(report -> report.get().length()).sum();
+            });
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
+    assertThat(task.getException()).contains("result exceeded this task's history limit");
   }
 
   @Test

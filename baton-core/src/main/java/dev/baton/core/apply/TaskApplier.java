@@ -286,12 +286,16 @@ final class TaskApplier {
 
   /** The owner replays the task's code to its end, and then compensates. */
   void cancelCompletedTask(Task task, CancelRequested request) {
+    // The task may have completed although a cancellation was saved.
+    if (!task.getProgress().getCancelRequested()) {
+      state.appendEvent(task, HistoryEvent.newBuilder().setCancelRequested(request));
+    }
     tasks
         .editProgress(task)
         .editMessage(
             progress ->
                 progress.setCancelRequested(true).clearRetainedByParent().clearFinishedAtMillis());
-    state.appendEvent(task, HistoryEvent.newBuilder().setCancelRequested(request));
+
     startCompensating(task, "Its parent has compensated the task.");
   }
 

@@ -50,7 +50,7 @@ public final class CompositionLoad implements AutoCloseable {
   /** Some cancellations then find running legs, and others completed ones. */
   private static final int MAX_CLIENT_DELAY_MILLIS = 5_000;
 
-  private static final int READ_CONCURRENCY = 32;
+  private static final int READ_CONCURRENCY = 128;
   private static final Duration FINAL_READ_TIMEOUT = Duration.ofMinutes(2);
 
   private final CompositionSettings settings;
