@@ -161,7 +161,7 @@ A seed takes about 16 ms on one core, so a million take over an hour on four. **
 
 With counterexample 12 fixed, seeds 0 to 39,999 pass. With 13 to 15 fixed, seeds 30,000 to 49,999 pass, with 2,085 returns of a majority.
 Seeds 0 to 29,999 then found 18, after 47,000 others had passed on nearly the same core. With it fixed, seeds 0 to 29,999 pass.
-Of seeds 30,000 to 59,999, **50806 fails `LossRecoveryLiveness`, and is not fixed.** All three voters are empty, and the target of a move has the old log.
+Of seeds 30,000 to 59,999, 50806 failed `LossRecoveryLiveness` ([later seeds](later-seeds.md)). All three voters are empty, and the target of a move has the old log.
 The simulated operator erases the first voter 2 s after each acceptance, because it counts that target's conflict too. With a timer for each server that seed passes, but 48314 then times out.
 Two more seeds showed errors of the simulation. In 5299 a paused survivor received a snapshot, and gave up the only state. In 2800 the check expected entries that only the two replaced disks had held.
 

@@ -78,7 +78,9 @@ final class DivergenceDetector {
   }
 
   private boolean hasMajority(LineagePosition position) {
-    if (!position.getReachedLineage().isLaterThan(state.log.getLineage())) {
+    // A branch that this replica does not know as committed is followed by no proposal.
+    Lineage ownLineage = state.log.getCommittedPosition().getReachedLineage();
+    if (!position.getReachedLineage().isLaterThan(ownLineage)) {
       // This log has continued after a loss, and theirs is the one that was lost.
       return false;
     }

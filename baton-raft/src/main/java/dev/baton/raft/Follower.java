@@ -35,6 +35,11 @@ final class Follower implements Role {
         : null;
   }
 
+  /** After a loss a term is used again, and its former leader's indexes and rounds are void. */
+  boolean hasOtherLeader(String name) {
+    return leaderName != null && !leaderName.equals(name);
+  }
+
   /** Handles a message of the current term. */
   void handleMessage(String senderName, Message message) {
     Lineage lineage = message.committed().lineage();

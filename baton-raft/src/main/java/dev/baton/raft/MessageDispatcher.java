@@ -74,7 +74,8 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
           "shard=%s has two leaders in term=%s",
           state.shard,
           state.getTerm());
-      if (state.role instanceof Candidate) {
+      if (state.role instanceof Candidate
+          || (state.role instanceof Follower follower && follower.hasOtherLeader(senderName))) {
         state.becomeFollower();
       }
     }

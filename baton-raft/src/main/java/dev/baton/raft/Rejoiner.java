@@ -26,6 +26,7 @@ final class Rejoiner implements Role {
   private boolean isLossAccepted;
 
   private boolean isQueryRepeated;
+  private boolean isCopyRepeated;
   private LineagePosition earlierCommit = LineagePosition.EMPTY;
 
   Rejoiner(ReplicaState state) {
@@ -88,6 +89,12 @@ final class Rejoiner implements Role {
       if (!copy.sendRequestIfDue()) {
         restartQuery();
       }
+    } else if (target.isLossPossible()
+        && log.getLastPosition().term() > target.end().position().term()
+        && !isCopyRepeated) {
+      // The source has another disk than when it answered, so the saved loss ends too early.
+      isCopyRepeated = true;
+      restartQuery();
     } else if (target.lostAssignment() != null) {
       appendAssignedVoters(target.lostAssignment());
       restartQuery();

@@ -393,8 +393,12 @@ final class ShardChecker {
     }
   }
 
-  void checkSnapshot(Snapshot snapshot) {
-    if (!isRecovering()) {
+  /** A replica that has not heard of a recovery can copy a lost disk, and is then set aside too. */
+  void checkSnapshot(ShardImage image, Snapshot snapshot) {
+    boolean isLostCopy =
+        predatesLoss(image)
+            && !snapshot.configuration().lineage().equals(committedVoters.lineage());
+    if (!isRecovering() && !isLostCopy) {
       checkCommittedVoters("CommittedSnapshot", snapshot.position(), snapshot.configuration());
     }
   }

@@ -115,7 +115,7 @@ public final class SimulatedReplica {
     switch (event) {
       case Event.EntriesCommitted committed -> applyEntries(committed);
       case Event.SnapshotInstalled installed -> {
-        checker.checkSnapshot(installed.snapshot());
+        checker.checkSnapshot(server.disk.images[shard], installed.snapshot());
         reportedIndex = installed.snapshot().position().index();
         discardState();
       }

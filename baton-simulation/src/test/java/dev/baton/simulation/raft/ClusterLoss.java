@@ -444,6 +444,7 @@ final class ClusterLoss {
     return lineage.branches().isEmpty()
         || saved.acceptedTerm() > lineage.lossTerms().acceptedTerm()
         || saved.possibleTerm() > lineage.lossTerms().possibleTerm()
+        || saved.rollbackTerm() > lineage.lossTerms().rollbackTerm()
         || saved.confirmedTerm() > lineage.lossTerms().confirmedTerm();
   }
 
