@@ -58,6 +58,9 @@ public final class Journal implements AutoCloseable {
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final long MIN_SEGMENT_BYTES = 64L << 10;
   private static final long MAX_SEGMENT_BYTES = 32L << 20;
+  // What a pass deletes beyond the log's growth. The end of a catch-up releases gigabytes on every
+  // server, and a disk that discards them at once delays the log's syncs.
+  private static final long EXCESS_DELETION_BYTES = 16L << 20;
   // For each peer and shard thread. One copy carries about 35 MB/s.
   @VisibleForTesting static final int MAX_LOG_COPY_COUNT = 2;
   // Puts the threshold of a relocation above the log that is retained for a lagging replica.
@@ -93,6 +96,7 @@ public final class Journal implements AutoCloseable {
   private final Map<Integer, SupervisedReplica> replicas = new ConcurrentHashMap<>();
 
   private long deletablePosition;
+  private long lastReclaimPosition;
 
   private Journal(
       JournalOptions options,
@@ -405,7 +409,12 @@ public final class Journal implements AutoCloseable {
 
   private void reclaimSegments() throws IOException {
     // Deletion lags by one interval, so that a read of a just released entry still succeeds.
-    sharedLog.deleteSegmentsBefore(deletablePosition);
+    long growthBytes = sharedLog.getSyncedPosition() - lastReclaimPosition;
+    lastReclaimPosition += growthBytes;
+    sharedLog.deleteSegmentsBefore(
+        Math.min(
+            deletablePosition,
+            sharedLog.findSegmentStartAfter(growthBytes + EXCESS_DELETION_BYTES)));
     deletablePosition = sharedLog.getRetainedPosition();
     // The entries that await their turn in a catch-up are released within seconds.
     boolean isCatchingUp =

@@ -1,6 +1,7 @@
 package dev.baton.storage.log;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.baton.core.port.DelayMeter;
 import dev.baton.raft.HardState;
@@ -132,6 +133,11 @@ public final class SharedLog implements Closeable {
       position = Math.min(position, shardLog.getRetainedPosition());
     }
     return position;
+  }
+
+  /** Returns the position up to which the oldest segments have {@code sizeBytes}, rounded up. */
+  public long findSegmentStartAfter(long sizeBytes) {
+    return requireNonNullElse(segments.ceiling(segments.first() + sizeBytes), segments.last());
   }
 
   /** Deletes, oldest first, the segments that end at or before {@code position}. */

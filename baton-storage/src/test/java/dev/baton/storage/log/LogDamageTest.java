@@ -65,6 +65,19 @@ class LogDamageTest {
 
   /** A returned disk may have no other branch in common with this log. */
   @Test
+  void roundsSizeOfOldestSegmentsUpToSegmentStart() throws IOException {
+    long secondSegment = log.rotateSegment();
+    log.deleteSegmentsBefore(secondSegment);
+    long thirdSegment = log.rotateSegment();
+    long fourthSegment = log.rotateSegment();
+
+    assertThat(log.findSegmentStartAfter(1)).isEqualTo(thirdSegment);
+    assertThat(log.findSegmentStartAfter(thirdSegment - secondSegment + 1))
+        .isEqualTo(fourthSegment);
+    assertThat(log.findSegmentStartAfter(1L << 40)).isEqualTo(fourthSegment);
+  }
+
+  @Test
   void retainsEveryBranchOfLineageAfterItsEntriesAreReleased() throws IOException {
     List<Lineage.Branch> branches =
         LongStream.rangeClosed(1, 17)
