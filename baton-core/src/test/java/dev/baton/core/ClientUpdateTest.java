@@ -151,6 +151,7 @@ class ClientUpdateTest extends ShardFixture {
                     .setAttribution(Attribution.newBuilder().setActor("operator"))));
     continueTask(
         TaskUpdate.newBuilder().setExecution(worker.getExecution(TASK_ID)).setFirstStepIndex(2));
+    shard.saveState();
 
     call.completeWith(AttemptStatus.ATTEMPT_STATUS_SUCCEEDED);
     settle();

@@ -10,6 +10,7 @@ import dev.baton.core.port.StateStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
 /** A store that records its reads, and fails scans of the history on request. */
 final class ObservedStore implements StateStore {
@@ -17,6 +18,7 @@ final class ObservedStore implements StateStore {
   long scannedHistoryBytes;
   boolean isHistoryReadable = true;
   private final StateStore delegate;
+  private Consumer<byte[]> readListener = key -> readKeys.add(ByteString.copyFrom(key));
 
   ObservedStore(StateStore delegate) {
     this.delegate = delegate;
@@ -24,8 +26,21 @@ final class ObservedStore implements StateStore {
 
   @Override
   public byte[] get(Keyspace keyspace, byte[] key) {
-    readKeys.add(ByteString.copyFrom(key));
+    readListener.accept(key);
     return delegate.get(keyspace, key);
+  }
+
+  /** Returns the keys that {@code action} has read, and leaves them out of {@link #readKeys}. */
+  List<ByteString> captureReads(Runnable action) {
+    Consumer<byte[]> previousListener = readListener;
+    List<ByteString> keys = new ArrayList<>();
+    readListener = key -> keys.add(ByteString.copyFrom(key));
+    try {
+      action.run();
+    } finally {
+      readListener = previousListener;
+    }
+    return keys;
   }
 
   @Override

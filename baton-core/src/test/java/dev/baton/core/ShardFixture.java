@@ -3,11 +3,13 @@ package dev.baton.core;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.baton.core.admission.Allowance;
+import dev.baton.core.apply.EntryView;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.LossTerms;
 import dev.baton.core.port.MinimumCommitLatency;
@@ -17,6 +19,7 @@ import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
 import dev.baton.core.port.TaskTracer;
 import dev.baton.core.state.InMemoryStateStore;
+import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
@@ -243,9 +246,20 @@ abstract class ShardFixture {
     }
   }
 
+  /**
+   * Also checks that a replica without its archive would have fetched each task that apply reads.
+   */
   void commitEntry(LogEntry entry) {
     committedEntries.add(entry);
-    shard.applyEntry(committedEntries.size(), term, entry);
+    var view = new EntryView(entry);
+    List<ByteString> plannedKeys = observedStore.captureReads(() -> shard.listMissingRecords(view));
+    List<ByteString> appliedKeys =
+        observedStore.captureReads(() -> shard.applyEntry(committedEntries.size(), term, view));
+    observedStore.readKeys.addAll(appliedKeys);
+    assertThat(appliedKeys)
+        .filteredOn(key -> key.startsWith(ByteString.copyFrom(StateKeys.encodeArchivePrefix())))
+        .as("archived tasks that ArchiveReadPlanner must predict for %s", entry)
+        .isSubsetOf(plannedKeys);
   }
 
   /** Commits a command that has bypassed the leader's own checks, which ends the leadership. */

@@ -11,7 +11,9 @@ import dev.baton.core.port.MissingRecordsException;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.Task;
+import dev.baton.protocol.DeletePayloads;
 import dev.baton.protocol.ExpireTasks;
+import dev.baton.protocol.RunIds;
 import dev.baton.protocol.ShardRecordOrBuilder;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StepId;
@@ -19,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Predicts which records an entry needs from a store whose archive is incomplete. A record that it
@@ -40,12 +43,16 @@ public final class ArchiveReadPlanner {
     for (CommandView command : entry.commands) {
       if (command instanceof CommandView.Parsed parsed) {
         planner.visitMessage(parsed.command());
-      } else if (command instanceof ReportView report
-          && state.getTasks().findLiveTask(report.step.task()) == null) {
+      } else if (command instanceof ReportView report && !planner.isTaskLive(report.step)) {
         planner.visitMessage(report.parseMessage().getStep());
       }
     }
     return planner.missingRecords;
+  }
+
+  private boolean isTaskLive(StepKey step) {
+    Task task = state.getTasks().findLiveTask(step.task());
+    return task != null && task.getInstance() == step.instance();
   }
 
   /** Searches by field name, so that a new command needs no code here. */
@@ -55,8 +62,11 @@ public final class ArchiveReadPlanner {
     }
     if (message instanceof ExpireTasks) {
       readExpiryQueues();
+    } else if (message instanceof DeletePayloads deletion) {
+      readEarlierRuns(deletion.getTaskId());
     } else if (message instanceof StepId step && state.getTasks().findLiveTask(step) == null) {
       readAttachments(step.getInstance());
+      readTask(RunIds.formatRunId(step.getTaskId(), step.getInstance()));
     }
     message.getAllFields().forEach(this::visitField);
   }
@@ -76,11 +86,26 @@ public final class ArchiveReadPlanner {
       return;
     }
     runRead(() -> state.getStore().get(Keyspace.INDEX, StateKeys.encodeRememberedIdKey(taskId)));
+    runRead(() -> readStoredTask(taskId));
+  }
+
+  private @Nullable Task readStoredTask(String taskId) {
+    Task task = state.getTasks().prepareStoredTaskRead(taskId).get();
+    if (task == null || task.isExpired()) {
+      return null;
+    }
+    readAttachments(task.getInstance());
+    return task;
+  }
+
+  /** Each run names the previous one, so each costs a round trip. */
+  private void readEarlierRuns(String taskId) {
     runRead(
         () -> {
-          Task task = state.getTasks().prepareStoredTaskRead(taskId).get();
-          if (task != null && !task.isExpired()) {
-            readAttachments(task.getInstance());
+          for (String runId = taskId; runId != null; ) {
+            Task liveRun = state.getTasks().findLiveTask(runId);
+            Task run = liveRun != null ? liveRun : readStoredTask(runId);
+            runId = run == null ? null : run.findPreviousRunId();
           }
         });
   }

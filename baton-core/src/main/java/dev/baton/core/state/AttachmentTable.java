@@ -89,6 +89,12 @@ public final class AttachmentTable {
     return keys;
   }
 
+  /** Returns false if the task's own list shows that it has no record. */
+  static boolean mayHaveRecords(Task task) {
+    ByteString suffixes = findSuffixes(task);
+    return suffixes == null || !suffixes.isEmpty();
+  }
+
   /** Like {@link #listKeys}, but always reads the store. The task may have expired. */
   public List<byte[]> scanKeys(long instance) {
     byte[] prefix = StateKeys.encodeAttachmentPrefix(instance);

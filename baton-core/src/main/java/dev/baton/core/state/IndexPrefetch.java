@@ -40,10 +40,11 @@ public final class IndexPrefetch {
   }
 
   private static void prefetchExpiry(StateReader reader, String taskId, long instance) {
-    reader.get(Keyspace.INDEX, StateKeys.encodeArchiveKey(taskId));
-    byte[] prefix = StateKeys.encodeAttachmentPrefix(instance);
-    reader.scan(Keyspace.INDEX, prefix, StateKeys.computePrefixEnd(prefix), (key, value) -> true);
-    reader.scanEventKeys(
-        StateKeys.encodeEventKey(instance, 0), StateKeys.encodeEventKey(instance, 1), key -> false);
+    byte[] value = reader.get(Keyspace.INDEX, StateKeys.encodeArchiveKey(taskId));
+    if (value != null && AttachmentTable.mayHaveRecords(Task.parseArchivedTask(value))) {
+      byte[] prefix = StateKeys.encodeAttachmentPrefix(instance);
+      reader.scan(
+          Keyspace.INDEX, prefix, StateKeys.computePrefixEnd(prefix), (key, attachment) -> true);
+    }
   }
 }
