@@ -37,6 +37,11 @@ public final class BatchInterval {
     intervalNanos = Math.clamp(workNanos * INTERVAL_TO_WORK_RATIO, minNanos, 2 * minNanos);
   }
 
+  /** Returns whether the last pass had enough work for the longest interval. */
+  public boolean isAtMaximum() {
+    return intervalNanos == 2 * minNanos;
+  }
+
   /** Returns the time from the start of the last pass to the earliest start of the next one. */
   public long getNanos() {
     return intervalNanos;

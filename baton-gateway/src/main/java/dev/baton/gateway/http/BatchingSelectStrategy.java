@@ -2,6 +2,7 @@ package dev.baton.gateway.http;
 
 import dev.baton.core.port.BatchInterval;
 import dev.baton.core.port.MonotonicClock;
+import dev.baton.core.port.TickPhase;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SelectStrategy;
 import io.netty.channel.SelectStrategyFactory;
@@ -14,7 +15,10 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 
-/** Lets an event loop start at most one iteration in each {@link BatchInterval}. */
+/**
+ * Lets an event loop start at most one iteration in each {@link BatchInterval}. A busy loop starts
+ * them at {@link TickPhase#SOCKETS}.
+ */
 public final class BatchingSelectStrategy implements SelectStrategy {
   private static final Duration DEFAULT_MIN_INTERVAL = Duration.ofMillis(1);
 
@@ -51,7 +55,11 @@ public final class BatchingSelectStrategy implements SelectStrategy {
     if (!mayHaveBlocked) {
       interval.recordPass(elapsedNanos);
     }
-    parker.accept(Math.max(0, interval.getNanos() - elapsedNanos));
+    long intervalNanos =
+        interval.isAtMaximum()
+            ? TickPhase.SOCKETS.getDelayNanos(iterationStartNanos)
+            : interval.getNanos();
+    parker.accept(Math.max(0, intervalNanos - elapsedNanos));
     iterationStartNanos = clock.getNanos();
     // hasTasks predates the pause. If a task has arrived since, epoll's SELECT polls no socket, so
     // a task in every interval would stop all I/O. See journal/epoll-stall.md.

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,9 +17,21 @@ class BatchingSelectStrategyTest {
       new BatchingSelectStrategy(Duration.ofMillis(2), () -> nowNanos, nanos -> nowNanos += nanos);
 
   @ParameterizedTest
-  @CsvSource({"50, 2000", "300, 3000", "1000, 4000", "9000, 9000"})
+  @CsvSource({"50, 2000", "300, 3000", "9000, 9000"})
   void scalesIntervalWithWork(long workMicros, long expectedMicros) throws Exception {
     assertThat(measureIterationMicros(/* hasTasks= */ true, workMicros)).isEqualTo(expectedMicros);
+  }
+
+  @Test
+  void startsBusyIterationsAMillisecondBeforeEachHalfTick() throws Exception {
+    List<Long> startMicros = new ArrayList<>();
+    for (int iteration = 0; iteration < 4; iteration++) {
+      strategy.calculateStrategy(() -> 0, /* hasTasks= */ true);
+      startMicros.add(NANOSECONDS.toMicros(nowNanos));
+      nowNanos += MICROSECONDS.toNanos(1_000);
+    }
+
+    assertThat(startMicros).containsExactly(0L, 3_000L, 7_000L, 11_000L);
   }
 
   @Test

@@ -1,9 +1,8 @@
 package dev.baton.server.shard;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.core.port.BatchInterval;
+import dev.baton.core.port.TickPhase;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -21,9 +20,6 @@ import org.slf4j.LoggerFactory;
  * worker connections' limits, the gateway's capacity and the journal's flow control.
  */
 final class ShardThread implements Executor, AutoCloseable {
-  /** A wake-up costs more than most tasks, so a busy thread polls its queue instead. */
-  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
-
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final Logger logger = LoggerFactory.getLogger(ShardThread.class);
 
@@ -81,13 +77,17 @@ final class ShardThread implements Executor, AutoCloseable {
 
   private void runUntilClosed() {
     while (!closed) {
-      // A single task, such as a tick, is no sign of load.
+      // A wake-up costs more than most tasks, so a busy thread polls its queue instead. A single
+      // task, such as a tick, is no sign of load.
       boolean isBusy = runQueuedTasks() > 1;
       needsWakeUp.set(!isBusy);
       if (tasks.isEmpty() && urgentTasks.isEmpty()) {
-        long untilTickNanos = nextTickNanos - System.nanoTime();
+        long nowNanos = System.nanoTime();
+        long untilTickNanos = nextTickNanos - nowNanos;
         LockSupport.parkNanos(
-            isBusy ? Math.min(untilTickNanos, POLL_INTERVAL_NANOS) : untilTickNanos);
+            isBusy
+                ? Math.min(untilTickNanos, TickPhase.SHARDS.getDelayNanos(nowNanos))
+                : untilTickNanos);
       }
       needsWakeUp.set(false);
     }

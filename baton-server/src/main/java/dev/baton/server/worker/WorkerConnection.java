@@ -8,6 +8,7 @@ import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.port.DelayMeter;
+import dev.baton.core.port.TickPhase;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Hello;
@@ -134,9 +135,18 @@ final class WorkerConnection implements WorkerSession {
     }
   }
 
+  /**
+   * While messages keep arriving, those of half a tick share a frame, and so a system call and the
+   * wake-ups of the worker's threads.
+   */
   private void flushMessages() {
-    flushScheduled.set(false);
+    boolean isIdle = closed || outboundQueue.isEmpty();
+    flushScheduled.set(!isIdle);
     writeFrames();
+    if (!isIdle) {
+      long delayNanos = TickPhase.WORKER_FRAMES.getDelayNanos(System.nanoTime());
+      var _ = channel.eventLoop().schedule(this::flushMessages, delayNanos, NANOSECONDS);
+    }
   }
 
   private void writeFrames() {

@@ -2,18 +2,19 @@ package dev.baton.server.worker;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.baton.gateway.http.BatchingSelectStrategy;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
@@ -24,17 +25,11 @@ final class WorkerEventLoops implements AutoCloseable {
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
 
-  /**
-   * Under load, the messages of one iteration share a frame, and so a system call and the wake-ups
-   * of the worker's threads.
-   */
-  private static final Duration MIN_ITERATION_INTERVAL = Duration.ofMillis(2);
-
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
           THREAD_COUNT,
           new DefaultThreadFactory("worker-io", /* daemon= */ true),
-          BatchingSelectStrategy.createIoHandlerFactory(MIN_ITERATION_INTERVAL));
+          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
   /**
    * Must be called on the event loop of {@code channel}, directly after its WebSocket handshake.
