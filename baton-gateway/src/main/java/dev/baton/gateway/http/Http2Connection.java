@@ -65,6 +65,7 @@ final class Http2Connection extends HttpConnection {
   // A reply on a higher stream proves that the server has read every abandoned request.
   private int abandonedEndStreamId = -1;
   private int highestAnsweredStreamId;
+  private int answeredExchangeCount;
   private long repliesSinceResetCount;
   private int unwrittenBodyBytes;
   private boolean retransmitting;
@@ -117,7 +118,7 @@ final class Http2Connection extends HttpConnection {
 
   @Override
   boolean hasUnansweredExchange() {
-    return !exchanges.values().stream().allMatch(Exchange::hasStatus);
+    return exchanges.size() > answeredExchangeCount;
   }
 
   @Override
@@ -317,6 +318,9 @@ final class Http2Connection extends HttpConnection {
     Exchange exchange = exchanges.remove(streamId);
     if (exchange != null) {
       unrepeatableStreamIds.remove(streamId);
+      if (exchange.hasStatus()) {
+        answeredExchangeCount--;
+      }
       lastUsedAtNanos = System.nanoTime();
       if (!hasExchanges()) {
         pings.recordIdle();
@@ -403,6 +407,7 @@ final class Http2Connection extends HttpConnection {
         exchange.addGrpcStatus(headers.get(GrpcStatus.FIELD_NAME));
       } else if (startsReply) {
         exchange.startReply(statusCode, headers);
+        answeredExchangeCount++;
         recordReplyStart(exchange);
       }
       if (endOfStream && exchange.hasStatus()) {
