@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -48,6 +49,18 @@ class UtcInstantDeserializerTest {
 
     assertThat(JsonCodec.PAYLOAD.readValue(json, Departure.class).time())
         .isEqualTo("2027-01-08T10:00:00Z");
+  }
+
+  @Test
+  void writesWithoutAFormatterUnlessAnnotated() throws IOException {
+    var time = Instant.parse("2027-01-08T10:00:00Z");
+    SerializerProvider provider =
+        JsonCodec.PAYLOAD.createMapperBuilder().build().getSerializerProviderInstance();
+
+    assertThat(provider.findValueSerializer(Instant.class, /* property= */ null))
+        .isInstanceOf(UtcInstantSerializer.class);
+    assertThat(JsonCodec.PAYLOAD.writeValue(new Departure(time)).toStringUtf8())
+        .isEqualTo("{\"time\":\"2027-08-01T10:00:00Z\"}");
   }
 
   private static void assertSameAsJackson(String text) {
