@@ -6,11 +6,11 @@ import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateReader;
 import dev.baton.core.port.StateStore;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -46,7 +46,7 @@ final class BackgroundWriter implements StateReader {
   private volatile CompletableFuture<Void> lastWrite = lastOperation;
 
   /** The pending mutations of {@link Keyspace#INDEX}, which apply reads while they are written. */
-  private volatile Supplier<Map<byte[], Mutation>> pendingIndexMutations = Map::of;
+  private volatile Supplier<Map<ByteBuffer, Mutation>> pendingIndexMutations = Map::of;
 
   /** {@code keyReader} serves {@link #get} and {@link #scan} from {@code store}. */
   BackgroundWriter(StateStore store, StateReader keyReader, Executor executor) {
@@ -98,7 +98,7 @@ final class BackgroundWriter implements StateReader {
       awaitWrites(keyspace);
       return keyReader.get(keyspace, key);
     }
-    Mutation mutation = pendingIndexMutations.get().get(key);
+    Mutation mutation = pendingIndexMutations.get().get(ByteBuffer.wrap(key));
     return mutation == null ? keyReader.get(keyspace, key) : mutation.value();
   }
 
@@ -133,11 +133,12 @@ final class BackgroundWriter implements StateReader {
     return lastOperation;
   }
 
-  private static Map<byte[], Mutation> indexMutations(List<Mutation> mutations) {
-    Map<byte[], Mutation> mutationsByKey = new TreeMap<>(Arrays::compareUnsigned);
+  /** Usually runs on the shard's thread. Buffers are comparable, so colliding keys stay fast. */
+  private static Map<ByteBuffer, Mutation> indexMutations(List<Mutation> mutations) {
+    Map<ByteBuffer, Mutation> mutationsByKey = new HashMap<>();
     for (Mutation mutation : mutations) {
       if (mutation.keyspace() == Keyspace.INDEX) {
-        mutationsByKey.put(mutation.key(), mutation);
+        mutationsByKey.put(ByteBuffer.wrap(mutation.key()), mutation);
       }
     }
     return mutationsByKey;
