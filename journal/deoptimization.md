@@ -19,3 +19,23 @@ that discards the compiled method, so the hot paths fell back to slower tiers at
 
 **Cost.** Two separate runs gave 5.55 cores a region with these options and 4.96 without, but [side by side](side-by-side.md) the difference is 1 to 6%. HotSpot has no limit for
 untaken branches alone, so null checks, type checks and some intrinsics lose their traps too. Each capturing lambda is then allocated by a native call, which is 1.9% of a server's profile.
+
+## Limits of 1
+
+With the rest of the code cheaper, the limits of 0 cost more than that. Allocating lambdas alone was 10 of a server's 294 µs. `overload/base`, µs a call for one region without the compiler, side by side:
+
+| Run | Options | Server | Worker |
+|---|---|---|---|
+| 1 | Limits of 0 | 129 | 34.0 |
+| 1 | HotSpot's limits | 115 | 27.7 |
+| 1 | HotSpot's limits, and `-XX:-C1ProfileBranches`, so that no branch counts as never taken | 121 | 30.8 |
+| 2 | HotSpot's limits; limits of 1 | 117.5; 118.7 | |
+| 2 | HotSpot's limits, and `-XX:-UseInterpreter`, which should disable only the traps of branches | Its compiler used five times as much, and it gave up shards | |
+| 3 | HotSpot's limits; limits of 1 | 129.5; 127.4 | |
+
+A limit of 1 has the whole gain: a method speculates until its first trap of each kind. Crashes at this scale had peak delays of 0.9 to 1.5 s with and without it.
+At full size the servers' compilers used 1.1 to 1.6 cores in the 2 s after a fault, against 0.6 to 1.7, and the workers' 0.6 to 1.2 after the first fault, against 0.3 to 0.4.
+
+**Servers keep the limits of 0.** In [both full-size runs](cpu-per-call.md#at-full-size) with limits of 1, the return stalled, with peaks of 4.7 and 5.0 s, and in the run between them it did not.
+The likely cause is that a returned server has compiled apply as a follower, and discards that code when it starts to lead, while its compilers are saturated. That is not established: the host was contended, and those two runs also had a smaller heap.
+A run on a quiet host that separates the two would be worth 25 µs a call.

@@ -74,3 +74,17 @@ also became up to twice as fast, so most of that is the machine and not the chan
 A class-loading log showed what the profile had not: with `--ca-file`, one static logger made every command parse Logback's XML configuration, for a tenth of its duration.
 That logger is now created only for its warning, and the preloading thread also creates an HTTP client. Together they took `task status` from 0.71 to 0.59 s, and from 1.87 to 1.74 s of CPU time
 (medians of 15 alternating runs against a stub, on a busy machine). They were not measured separately. The CLI remains the largest gap of every feature, and resets, skips, resends and labels showed no other.
+
+## The critical path of a client command
+
+Earlier changes were judged by CPU time, but on several cores three paths run in parallel: picocli, TLS and Jackson. A class-loading log showed 110 ms before the first class, and a profile by thread
+showed that the main thread opened 80 JARs to find picocli, and that the TLS thread spent almost half of its time on the P-256 table. Each row adds to the one above: `task status` against a cluster, 8 cores, medians of 15 alternating runs.
+
+| Change | Duration s | CPU s |
+|---|---|---|
+| Before | 0.53 | 1.40 |
+| `cksum` instead of the JVM's check of the archive, which now runs once. A damaged archive is replaced; one with a damaged header used to stay, with a warning at every command. | 0.50 | 1.29 |
+| picocli first on the class path, which had gained nothing in CPU time | 0.45 | 1.23 |
+| The P-256 table on its own thread | 0.44 | 1.14 |
+
+In a noisier run with a base of 0.50 to 0.55 s, an AOT cache of this one command took 0.37 s. It needs a training run with a cluster, and was not built. No bytecode verification, a class path of only the needed JARs, and TLS 1.3 alone were within the noise.
