@@ -263,13 +263,34 @@ class ClientCommandsTest {
 
   @Test
   void followContinuesAfterTheLastEvent() {
+    addReply(200, "{}");
     addReply(200, "id: 0\ndata: {'sequence':0}\n\n");
+    addReply(200, "{}");
     addReply(200, ": heartbeat\n\n");
+    addReply(200, "{}");
     addReply(204, "");
+    addReply(200, "{}");
 
     assertThat(runClient("task events trip --follow --json"))
         .isEqualTo(new Result(0, "{\"sequence\":0}\n", ""));
-    assertThat(requests).hasSize(3).last().asString().contains("after_sequence=0");
+    assertThat(requests).hasSize(7).element(5).asString().contains("after_sequence=0");
+  }
+
+  @Test
+  void followPrintsTheRestOfItsRunAfterANewRunHasStarted() {
+    addReply(200, "{}");
+    addReply(200, "id: 0\ndata: {'sequence':0,'type':'later'}\n\n");
+    addReply(200, "{'run':3,'previous_run_id':'second'}");
+    addReply(200, "{'run':2,'previous_run_id':'first'}");
+    addReply(200, "{}");
+    addReply(200, "id: 0\ndata: {'sequence':0}\n\n");
+    addReply(200, "{}");
+    addReply(204, "");
+    addReply(200, "{}");
+
+    assertThat(runClient("task events trip --follow --json"))
+        .isEqualTo(new Result(0, "{\"sequence\":0}\n", ""));
+    assertThat(requests.get(5)).startsWith("GET /v1/tasks/first/events");
   }
 
   @Test

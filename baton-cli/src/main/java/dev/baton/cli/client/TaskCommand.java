@@ -123,16 +123,23 @@ public final class TaskCommand {
   void printEvents(
       @Mixin ClientOptions options,
       @Parameters(paramLabel = "ID") String id,
-      @Option(names = "--follow", description = "Continues until the task finishes.")
+      @Option(names = "--follow", description = "Continues until the task's current run ends.")
           boolean follows)
       throws InterruptedException {
     Output output = options.createOutput();
-    ApiPath path = ApiPath.of("/v1/tasks/{id}/events", id);
+    String runId = id;
     Integer lastEventId = null;
     try (ApiClient client = options.openClient()) {
+      int runNumber = follows ? getSummary(client, id).path("run").asInt(1) : 0;
       while (true) {
+        ApiPath path = ApiPath.of("/v1/tasks/{id}/events", runId);
         Optional<Iterable<JsonNode>> events =
             client.getEvents(path.withQuery("after_sequence", lastEventId));
+        String currentRunId = follows ? findRunId(client, runId, runNumber) : runId;
+        if (!currentRunId.equals(runId)) {
+          runId = currentRunId; // The events may be those of a later run.
+          continue;
+        }
         for (JsonNode event : events.orElse(List.of())) {
           output.printDocument(event, () -> output.printEvent(event));
           lastEventId = event.path("sequence").asInt();
@@ -143,6 +150,19 @@ public final class TaskCommand {
         Thread.sleep(POLL_INTERVAL);
       }
     }
+  }
+
+  /** Returns {@code id}, or the ID of its earlier run if the task is past {@code runNumber}. */
+  private static String findRunId(ApiClient client, String id, int runNumber)
+      throws InterruptedException {
+    JsonNode summary = getSummary(client, id);
+    return summary.path("run").asInt(1) > runNumber
+        ? findRunId(client, summary.path("previous_run_id").asText(), runNumber)
+        : id;
+  }
+
+  private static JsonNode getSummary(ApiClient client, String id) throws InterruptedException {
+    return client.getJson(ApiPath.of("/v1/tasks/{id}", id).withQuery("include_payloads", false));
   }
 
   @Command(name = "signal", description = "Sends a signal, which is kept until the task awaits it.")
