@@ -16,6 +16,7 @@ import dev.baton.sdk.BatonWorker;
 import dev.baton.sdk.ChildTask;
 import dev.baton.sdk.ClusterEndpoint;
 import dev.baton.sdk.EffectRequest;
+import dev.baton.sdk.Schedule;
 import dev.baton.sdk.TaskContext;
 import dev.baton.server.BatonServer;
 import dev.baton.server.ServerOptions;
@@ -161,6 +162,32 @@ class BackupRestoreTest {
     assertThat(result.path("not_applied_count").asInt()).isEqualTo(1);
     assertThat(client.awaitResult("unsent", Integer.class, TIMEOUT)).isEqualTo(1);
     assertThat(calls).extracting(Call::taskId).containsExactly("unsent");
+  }
+
+  @Test
+  void restoresAScheduleAndSkipsTheDueTimesThatMayHaveStarted() throws Exception {
+    client.putSchedule(
+        "tick", Schedule.ofInterval(Duration.ofSeconds(1)).withOverlapAllowed(), "leg", 1);
+    await().atMost(TIMEOUT).until(() -> !calls.isEmpty());
+    runClient("backup", "cluster backup --output DIR/backups --json").parseJson();
+    waitForScheduledCalls(3);
+    stopProcesses();
+
+    configureCluster("new", NODE_NAMES);
+    FileOperations.deleteDirectory(directory.resolve("data"));
+    restoreNodes(NODE_NAMES);
+    startProcesses(NODE_NAMES);
+    writeAppliedCalls();
+    runReconcile("0s");
+    waitForScheduledCalls(3);
+
+    assertThat(client.getSchedule("tick").skippedCount()).isPositive();
+    assertThat(calls).extracting(Call::taskId).doesNotHaveDuplicates();
+  }
+
+  private void waitForScheduledCalls(int additionalCallCount) {
+    int expectedCallCount = calls.size() + additionalCallCount;
+    await().atMost(TIMEOUT).until(() -> calls.size() >= expectedCallCount);
   }
 
   @Test

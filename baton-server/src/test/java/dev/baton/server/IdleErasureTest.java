@@ -41,6 +41,59 @@ class IdleErasureTest extends DataFixtureTestBase {
     assertThat(findSecrets("a1"))
         .contains("secret-expired-body", "secret-expired-queued", "secret-expired-approval");
 
+    waitForErasure("secret-live-body", "secret-live-queued");
+    assertThat(fetchStatus("live")).asString(UTF_8).contains("secret-live-body");
+  }
+
+  @Test
+  void erasesExpiredUpdatesAndTheInputsOfReplacedOrDeletedSchedules() throws Exception {
+    startServers(
+        JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES, /* retention= */ Duration.ofSeconds(1));
+    putSchedule("live", "secret-replaced-input");
+    putSchedule("deleted", "secret-deleted-input");
+    sendRequest(
+        "PUT",
+        "/v1/tasks/expired",
+        """
+        {"type": "plan", "input": {"steps": [
+          {"name": "first", "update": "change"}, {"name": "approval", "signal": "approved"}]}}
+        """);
+    sendRequest("PUT", "/v1/tasks/expired/updates/unused/1?wait=0s", "\"secret-queued-update\"");
+    try (var _ = startPlanWorker()) {
+      assertThat(
+              sendRequest(
+                      "PUT",
+                      "/v1/tasks/expired/updates/change/1?wait=30s",
+                      "\"secret-answered-update\"")
+                  .body())
+          .asString(UTF_8)
+          .contains("secret-answered-update");
+      runErasurePasses();
+      sendRequest("PUT", "/v1/tasks/expired/signals/approved", "null");
+      await()
+          .atMost(InProcessCluster.TIMEOUT)
+          .until(() -> cluster.fetchPath("a1", "/v1/tasks/expired").statusCode() == 404);
+    }
+    putSchedule("live", "secret-live-input");
+    sendRequest("DELETE", "/v1/schedules/deleted", "");
+
+    assertThat(findSecrets("a1"))
+        .contains(
+            "secret-replaced-input",
+            "secret-deleted-input",
+            "secret-queued-update",
+            "secret-answered-update");
+    waitForErasure("secret-live-input");
+  }
+
+  private void putSchedule(String scheduleId, String input) throws Exception {
+    sendRequest(
+        "PUT",
+        "/v1/schedules/" + scheduleId,
+        "{\"type\": \"report\", \"input\": \"%s\", \"interval\": \"24h\"}".formatted(input));
+  }
+
+  private void waitForErasure(String... remainingSecrets) {
     // The tests of baton-replica count the passes. Here a replica may save the expiry after the
     // first.
     await()
@@ -51,11 +104,9 @@ class IdleErasureTest extends DataFixtureTestBase {
             () -> {
               runErasurePasses();
               for (String nodeName : NODE_NAMES) {
-                assertThat(findSecrets(nodeName))
-                    .containsOnly("secret-live-body", "secret-live-queued");
+                assertThat(findSecrets(nodeName)).containsOnly(remainingSecrets);
               }
             });
-    assertThat(fetchStatus("live")).asString(UTF_8).contains("secret-live-body");
   }
 
   private void startTaskWithQueuedSignal(String taskId) throws Exception {

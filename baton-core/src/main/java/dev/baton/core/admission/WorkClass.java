@@ -12,7 +12,7 @@ import dev.baton.protocol.Query;
  * The thresholds are values of {@link Pressure#getRatio}.
  */
 public enum WorkClass {
-  /** Statuses, histories, event streams and task listings. */
+  /** Statuses, histories, event streams, task listings and schedules. */
   READ("reads", 0.08, 0.25, 0.5),
   START("new tasks", 0.12, 0.4, 1),
   /** Deferred work of running tasks: waiting calls, overdue timers, history loads and catch-up. */
@@ -43,7 +43,10 @@ public enum WorkClass {
   }
 
   public static WorkClass classifyQuery(Query query) {
-    return query.hasGetTask() || query.hasGetUpdateReply() || query.hasListTasks() ? READ : CONTROL;
+    return switch (query.getKindCase()) {
+      case GET_TASK, GET_UPDATE_REPLY, LIST_TASKS, GET_SCHEDULE, LIST_SCHEDULES -> READ;
+      default -> CONTROL;
+    };
   }
 
   @SuppressWarnings("EnumOrdinal") // A mask is never saved or sent.
