@@ -3,6 +3,7 @@
 # Payloads and the log are shrunk to fit 8 GiB of disk for each server.
 extends: ../main-job.yaml
 cluster:
+  client_failover: sdk_with_retry_budget
   server_config: {snapshot_interval_bytes: 402653184}
   worker_java_options: [-Xmx6g]
 workload: {request_bytes: 300}

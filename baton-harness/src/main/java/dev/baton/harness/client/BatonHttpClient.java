@@ -126,7 +126,7 @@ public final class BatonHttpClient implements TaskClient {
   }
 
   private @Nullable String findRoutedId(int taskIndex) {
-    return failover == ClientFailover.SDK ? TaskPlan.formatTaskId(taskIndex) : null;
+    return failover != ClientFailover.NEXT_REGION ? TaskPlan.formatTaskId(taskIndex) : null;
   }
 
   private Request<Void> createWrite(

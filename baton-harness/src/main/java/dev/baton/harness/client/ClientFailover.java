@@ -10,7 +10,9 @@ public enum ClientFailover {
    */
   NEXT_REGION(TaskClient.REQUEST_TIMEOUT),
   /** The SDK's client: a slow attempt is hedged, and later requests avoid its server. */
-  SDK(FailoverRequest.ATTEMPT_TIMEOUT);
+  SDK(FailoverRequest.ATTEMPT_TIMEOUT),
+  /** As {@link #SDK}, which repeats every refused request, but within the SDK's retry budget. */
+  SDK_WITH_RETRY_BUDGET(FailoverRequest.ATTEMPT_TIMEOUT);
 
   private final Duration attemptTimeout;
 

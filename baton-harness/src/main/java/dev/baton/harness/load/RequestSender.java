@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 final class RequestSender {
   private static final Duration BACKOFF_AFTER_ALL_REGIONS = Duration.ofMillis(500);
   private static final Duration LONG_BACKOFF = Duration.ofSeconds(3);
+  private static final int MAX_LONG_BACKOFF_FACTOR = 4;
 
   /** One attempt and its reply. */
   record Attempt<T>(int regionIndex, Reply<T> reply) {}
@@ -50,9 +51,11 @@ final class RequestSender {
       };
     }
 
-    /** Returns the wait after every region has been tried. */
-    Duration selectBackoff(Duration clientBackoff) {
-      return this == UNTIL_ANSWERED_WITH_LONG_BACKOFF ? LONG_BACKOFF : clientBackoff;
+    /** Returns the wait after every region has been tried {@code roundCount} times. */
+    Duration selectBackoff(Duration clientBackoff, int roundCount) {
+      return this == UNTIL_ANSWERED_WITH_LONG_BACKOFF
+          ? LONG_BACKOFF.multipliedBy(Math.min(roundCount, MAX_LONG_BACKOFF_FACTOR))
+          : clientBackoff;
     }
   }
 
@@ -75,7 +78,12 @@ final class RequestSender {
       GeneratorThread thread, Consumer<Event> recorder, int regionCount, ClientFailover failover) {
     this.thread = thread;
     this.failover = failover;
-    this.sdkFailover = new SdkFailover(thread::schedule, Ticker.systemTicker(), regionCount);
+    this.sdkFailover =
+        new SdkFailover(
+            thread::schedule,
+            Ticker.systemTicker(),
+            regionCount,
+            /* usesRetryBudget= */ failover == ClientFailover.SDK_WITH_RETRY_BUDGET);
     this.recorder = recorder;
     this.regionFailed = new boolean[regionCount];
   }
@@ -190,7 +198,7 @@ final class RequestSender {
           openRequestCount--;
           lastAttemptHandler.accept(attempt);
         };
-    if (failover == ClientFailover.SDK && policy != RetryPolicy.ONE_ATTEMPT) {
+    if (failover != ClientFailover.NEXT_REGION && policy != RetryPolicy.ONE_ATTEMPT) {
       sdkFailover.sendRequest(attempts, isWrite, regionIndex, policy, completion);
     } else {
       new NextRegionRequest<>(attempts, policy, completion).sendAttempt(regionIndex);
@@ -248,7 +256,8 @@ final class RequestSender {
         completion.accept(attempt);
       } else if (attemptCount % regionFailed.length == 0) {
         thread.schedule(
-            policy.selectBackoff(BACKOFF_AFTER_ALL_REGIONS), () -> sendAttempt(nextRegionIndex));
+            policy.selectBackoff(BACKOFF_AFTER_ALL_REGIONS, attemptCount / regionFailed.length),
+            () -> sendAttempt(nextRegionIndex));
       } else {
         sendAttempt(nextRegionIndex);
       }

@@ -25,11 +25,17 @@ final class SdkFailover {
   private final BiConsumer<Duration, Runnable> scheduler;
   private final Ticker ticker;
   private final int regionCount;
+  private final boolean usesRetryBudget;
 
   /** By the client's home region, which is its server of index 0. */
   private final List<FailoverPolicy> policies;
 
-  SdkFailover(BiConsumer<Duration, Runnable> scheduler, Ticker ticker, int regionCount) {
+  SdkFailover(
+      BiConsumer<Duration, Runnable> scheduler,
+      Ticker ticker,
+      int regionCount,
+      boolean usesRetryBudget) {
+    this.usesRetryBudget = usesRetryBudget;
     this.scheduler = scheduler;
     this.ticker = ticker;
     this.regionCount = regionCount;
@@ -87,6 +93,9 @@ final class SdkFailover {
               this::findBackoff,
               this::sendAttempt,
               ticker.read());
+      if (usesRetryBudget) {
+        request.enableRetryBudget();
+      }
     }
 
     void advance() {
@@ -108,7 +117,7 @@ final class SdkFailover {
 
     private @Nullable Duration findBackoff(Duration minBackoff) {
       return policy.permitsRetry(++roundCount * regionCount, overloadedCount, regionCount)
-          ? policy.selectBackoff(minBackoff)
+          ? policy.selectBackoff(minBackoff, roundCount)
           : null;
     }
 

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SdkFailoverTest {
   private record Timer(long dueMillis, Runnable action) {}
@@ -29,17 +31,21 @@ class SdkFailoverTest {
   private final List<SentAttempt> attempts = new ArrayList<>();
   private final List<ReplyCode> results = new ArrayList<>();
   private long nowMillis;
-  private final SdkFailover failover =
-      new SdkFailover(
-          (delay, action) ->
-              timers.add(new Timer(nowMillis + delay.plusNanos(999_999).toMillis(), action)),
-          new Ticker() {
-            @Override
-            public long read() {
-              return Duration.ofMillis(nowMillis).toNanos();
-            }
-          },
-          3);
+  private SdkFailover failover = createFailover(/* usesRetryBudget= */ false);
+
+  private SdkFailover createFailover(boolean usesRetryBudget) {
+    return new SdkFailover(
+        (delay, action) ->
+            timers.add(new Timer(nowMillis + delay.plusNanos(999_999).toMillis(), action)),
+        new Ticker() {
+          @Override
+          public long read() {
+            return Duration.ofMillis(nowMillis).toNanos();
+          }
+        },
+        3,
+        usesRetryBudget);
+  }
 
   @Test
   void keepsSlowAttemptOpenAndAcceptsFirstDefiniteReply() {
@@ -87,6 +93,21 @@ class SdkFailoverTest {
 
     assertThat(attempts).hasSize(3);
     assertThat(results).containsExactly(ReplyCode.NO_REPLY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3000", "true, 1200"})
+  void repeatsRefusedRequestsWithinRetryBudget(boolean usesRetryBudget, int expectedAttemptCount) {
+    failover = createFailover(usesRetryBudget);
+    for (int requestCount = 0, replyCount = 0; requestCount < 1_000; requestCount++) {
+      sendRequest(0, RetryPolicy.EACH_REGION_ONCE);
+      while (replyCount < attempts.size()) {
+        attempts.get(replyCount++).sendReply(ReplyCode.OVERLOADED);
+      }
+    }
+
+    assertThat(attempts).hasSizeBetween(expectedAttemptCount - 2, expectedAttemptCount);
+    assertThat(results).hasSize(1_000).containsOnly(ReplyCode.OVERLOADED);
   }
 
   private void sendRequest(int homeRegionIndex, RetryPolicy policy) {
