@@ -51,6 +51,16 @@ final class ProviderQueues {
     return getQueue(action).findFirstTicket();
   }
 
+  /** Returns whether no call waits, and none did at the last update of the pacer. */
+  boolean isIdle() {
+    for (TicketQueue queue : callQueues) {
+      if (queue.getTicketCount() > 0) {
+        return false;
+      }
+    }
+    return !hasBacklog;
+  }
+
   void recordRelease() {
     pacer.recordRelease();
     hasReleasedCall = true;

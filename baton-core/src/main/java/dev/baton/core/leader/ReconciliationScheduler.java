@@ -177,6 +177,9 @@ final class ReconciliationScheduler {
     boolean pacesResends = inheritedCalls.isTakeoverOver(nowNanos);
     for (Map.Entry<String, ProviderQueues> entry : waitingCalls.getQueuesByProvider().entrySet()) {
       ProviderQueues queues = entry.getValue();
+      if (!isQueryRoundDue && queues.isIdle()) {
+        continue;
+      }
       queues.updatePacer(
           context.getAllowance(), pacesResends, context.clock().getMillis(), nowNanos);
       boolean wasSaturated = queues.isSaturated;
