@@ -35,9 +35,11 @@ public record ClusterConfig(
     @Nullable TracingConfig tracing) {
 
   private static final int MAX_SHARD_COUNT = 1024;
+  public static final int DEFAULT_SHARD_COUNT = 24;
+  private static final int SHARDS_PER_SERVER = 4;
 
   public ClusterConfig {
-    shardCount = requireNonNullElse(shardCount, 24);
+    shardCount = requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT);
     retention = requireNonNullElse(retention, Duration.ofHours(24));
     idRetention = requireNonNullElse(idRetention, Comparators.max(retention, Duration.ofDays(7)));
     snapshotIntervalBytes =
@@ -77,6 +79,11 @@ public record ClusterConfig(
           token.provider(),
           providers.keySet());
     }
+  }
+
+  /** Returns the {@code shard_count} for a new cluster of that size. See journal/growth.md. */
+  public static int selectShardCount(int serverCount) {
+    return Math.clamp((long) SHARDS_PER_SERVER * serverCount, DEFAULT_SHARD_COUNT, MAX_SHARD_COUNT);
   }
 
   /**

@@ -76,7 +76,12 @@ public final class ClusterInitializer {
   }
 
   private void appendNodes(String clusterName, List<NodeConfig> nodes) {
-    configText.append("cluster_name: " + quoteText(clusterName) + "\nnodes:\n");
+    configText.append("cluster_name: " + quoteText(clusterName) + "\n");
+    int shardCount = ClusterConfig.selectShardCount(nodes.size());
+    if (shardCount != ClusterConfig.DEFAULT_SHARD_COUNT) {
+      configText.append("shard_count: " + shardCount + "\n");
+    }
+    configText.append("nodes:\n");
     for (NodeConfig node : nodes) {
       checkFileName(node.name());
       configText.append(
