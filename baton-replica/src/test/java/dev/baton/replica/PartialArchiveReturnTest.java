@@ -84,6 +84,14 @@ class PartialArchiveReturnTest {
         commitCommands(buildExpiry(/* idRetentionMillis= */ Long.MAX_VALUE));
       }
     }
+    // The checkpoint includes the attachments of a finished task between two live ones.
+    commitCommands(
+        buildStart(410),
+        buildSignal(410, 0),
+        buildStart(411),
+        buildSignal(411, 0),
+        buildCancel(411),
+        buildStart(412));
     awaitCondition().until(() -> firstSegments.stream().noneMatch(Files::exists));
     cluster.cutPower(List.of("c"));
     FileOperations.deleteDirectory(cluster.getDataDirectory("c"));
@@ -119,6 +127,7 @@ class PartialArchiveReturnTest {
     assertThat(commitCommands(buildStart(1), buildStart(30), buildStart(200)))
         .containsExactly(RESULT_CODE_OK, RESULT_CODE_DUPLICATE, RESULT_CODE_DUPLICATE);
 
+    assertThat(commitCommands(buildDeletion(411))).containsExactly(RESULT_CODE_OK);
     assertThat(getNode("c").isCopyingRecentHistories()).isTrue();
     assertThat(cluster.hasCompleteHistory("c")).isFalse();
     assertEqualStoresAfterCopy(survivorName);

@@ -24,6 +24,9 @@ public final class ArchiveKeys {
   private static final ImmutableList<Byte> TAGS =
       ImmutableList.sortedCopyOf(Bytes.asList(StateKeys.listArchiveTags()));
 
+  /** A seek reads a block of each level, which costs more than the records of a few tasks. */
+  private static final int MAX_SCANNED_INSTANCE_GAP = 16;
+
   private final long[] liveInstances;
   private final long lastInstance;
 
@@ -50,11 +53,26 @@ public final class ArchiveKeys {
     ranges.add(new KeyRange(Keyspace.INDEX, fromKey, KeyRange.END_KEY));
     return Iterators.concat(
         ranges.iterator(),
-        LongStream.of(liveInstances)
-            .mapToObj(
-                instance -> KeyRange.forIndexPrefix(StateKeys.encodeAttachmentPrefix(instance)))
-            .iterator(),
+        listAttachmentRanges().iterator(),
         LongStream.of(liveInstances).mapToObj(KeyRange::forHistory).iterator());
+  }
+
+  /** A range may include finished tasks, whose records are valid at the checkpoint's index too. */
+  private List<KeyRange> listAttachmentRanges() {
+    var ranges = new ArrayList<KeyRange>();
+    int firstIndex = 0;
+    for (int index = 0; index < liveInstances.length; index++) {
+      if (index + 1 == liveInstances.length
+          || liveInstances[index + 1] - liveInstances[index] > MAX_SCANNED_INSTANCE_GAP) {
+        ranges.add(
+            new KeyRange(
+                Keyspace.INDEX,
+                ByteString.copyFrom(StateKeys.encodeAttachmentPrefix(liveInstances[firstIndex])),
+                ByteString.copyFrom(StateKeys.encodeAttachmentPrefix(liveInstances[index] + 1))));
+        firstIndex = index + 1;
+      }
+    }
+    return ranges;
   }
 
   static boolean isAttachment(byte[] key) {
