@@ -53,3 +53,21 @@ That is 86bc872's invariant. These parts are simpler:
 A return from an empty disk had caused stalls for 58 s. Senders read at full speed on one thread, and each restored shard imported histories on a thread of its own while others still waited for their checkpoints.
 `CopyScheduler` now counts the time of all reads and background imports against one limit, which falls by 30% every 250 ms while the server has no spare capacity, down to an eighth of a thread.
 A limit on time needs no figure for the disk, the link or the payloads. The gain of the pacing alone was not measured.
+
+## Tests
+
+`PartialArchiveReturnTest` runs the production state machine on three journals, and compares every result and the final stores of a replica without its archive with a peer's, with and without the prediction.
+`ShardFixture` checks the prediction at every entry of the core's tests. With a save before each entry, that found one omission among 548 tests: a late report for an earlier run.
+
+## Measurements
+
+A quarter of the peak on 2 cores a region, with 6 shards that each had a day's IDs and 30 minutes of retained tasks, in one run. Region c returned with an empty disk, and b was isolated 85 s later.
+
+| Seconds after the start of c | |
+|---|---|
+| 24 | It has downloaded all checkpoints, 930 MB. |
+| 32 | It leads its shards. |
+| 46 | All shards apply entries. |
+| 85 | No archive is complete. The return had no stall, and a peak call delay of 1,162 ms. |
+
+The isolation had no violation, but **missed the scenario's limit of 5 s**: c needed 105% of its two cores, and its handovers caused two stalls of 0.4 s in all, 8 s after the fault.

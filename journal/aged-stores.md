@@ -1,0 +1,53 @@
+# Old stores and millions of waiting tasks
+
+## Problem
+
+No full-size run had more than a minute of history or 400,000 live tasks. [One comparison](partial-index.md#an-aged-cluster-against-a-new-one) had given an aged store 12% more CPU and a 43% higher p99.
+
+## The generator measured a backlog
+
+The first aged run here refused nine of ten starts, and the servers spent their time in expiry and compaction. A cluster's first leader sets the shard clock to the wall clock, and the generated
+records had times from 0 on, so all of them were due. The earlier comparison may have had the same flaw. The generator now ends its records at the current time.
+
+That accident is what a shorter `retention` does to a real cluster, so it was fixed too. An expiry command deleted up to 4,096 IDs, and the next followed at once.
+Now it deletes up to 512, and without spare capacity the next follows after 32 starts or 2 s. `RememberedIdTest` covers the pace. No cluster run repeated the backlog.
+
+Apply needs about an hour on 32 cores for a week's IDs, so the generator imports their records directly. An ID then takes 37 bytes in one level.
+**A week's store was not reached**: after 330 s it had 49 GB with compactions pending, and the three servers filled the remaining 32 GB of the disk before the first fault.
+
+## Changes
+
+| Change | Why | Gain |
+|---|---|---|
+| The index's first level has 8 MiB instead of 256 | A flush has under 1 MiB of random keys, and every few flushes rewrite that whole level. | By reasoning only |
+| The same for live tasks, with 16 MiB | Each flush spans all keys, so every compaction rewrote the sleeping tasks. | See below |
+| An expiry's prefetch reads no chunk list, and attachments only if the task may have some | It cost as much as the compactions. | 0.047 to 0.027 cores on a server at a quarter of the peak |
+
+## An aged store at a quarter of the peak
+
+Six shards on 2 cores a region, each with two days' IDs and two hours' tasks: 570 MB of index, which was dropped from the page cache every 15 s. The new cluster had the same retentions, so it expired nothing.
+These are consecutive single runs on a busy machine, whose other threads differed by 7% in the other direction.
+
+| | New | Aged |
+|---|---|---|
+| CPU µs a call | 504 | 490 |
+| Of those, the store's threads | 39 | 61 |
+| Call delay p50/p99, ms | 66/208 | 63/152 |
+| Resident memory of a server, MiB | 1,752 | 2,013 |
+
+So age costs about 22 µs a call, half in the prefetch of expiries and half in compactions. The retained tasks have three events each, which understates the deletion of histories.
+
+## Full size
+
+Single runs of `main-job` at 69a8c350, before the change for live tasks. The sleeping tasks are generated, and of a type that no worker offers.
+
+| | 400,000 live tasks | And 12.1 million that sleep |
+|---|---|---|
+| CPU µs a call; the store's threads | 360; 36 | 393; 61 |
+| Call delay p50/p99, ms | 68/138 | 69/141 |
+| Peak call delay after a crash, ms | 959 | 1,078 |
+| Resident MiB: a server; a worker | 3,398; 3,350 | 9,766; 3,401 |
+| A restart after 20 s: all shards loaded; led | | 16 s; 30 s, without a stall |
+
+A sleeping task therefore costs a server about 550 resident bytes. Its memory is reused, but still not returned before a restart: the heap has to hold the peak anyway, and moving records would
+invalidate the views that the leader retains.
