@@ -203,6 +203,23 @@ class HistoryStoreTest {
   }
 
   @Test
+  void deletesHistoryFileDespiteOpenIndexView() throws IOException {
+    openStore(new Disk());
+    writeTasks(0);
+    Path file = listHistoryFiles().getFirst();
+
+    try (var _ = store.openIndexView()) {
+      deleteTasks(0, TASK_COUNT);
+      eraseDeletedPayloads();
+
+      assertThat(file).doesNotExist();
+    }
+
+    store.eraseDeletedPayloads();
+    model.assertPayloadsInFiles(directory);
+  }
+
+  @Test
   void freesSpaceOfMostlyDeletedFileAtFlush() throws IOException {
     openStore(new Disk());
     writeTasks(0);
