@@ -446,7 +446,7 @@ class ConsoleTest {
 
       signIn(secureApi.readToken("client"));
       browser.waitForElements("main button", "Signal task", "Cancel task");
-      browser.waitForElements("nav a, main a", "Tasks");
+      browser.waitForElements("nav a, main a", "Tasks", "Schedules");
       browser.saveScreenshot("task-client");
       browser.clickLabel("Sign out");
 
