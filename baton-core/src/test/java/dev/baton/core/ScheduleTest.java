@@ -102,6 +102,7 @@ class ScheduleTest extends ShardFixture {
     putSchedule("1m", false);
     runFor(MINUTE.multipliedBy(3));
     assertThat(getSchedule().getSkippedCount()).isEqualTo(2);
+    assertThat(taskMetrics).containsExactly("started", "skipped", "skipped");
 
     executeCommand(
         Command.newBuilder()

@@ -151,6 +151,11 @@ abstract class ShardFixture {
                   }
 
                   @Override
+                  public void recordScheduleSkip() {
+                    taskMetrics.add("skipped");
+                  }
+
+                  @Override
                   public void recordTaskOutcome(String type, TaskState state, long ageMillis) {
                     taskMetrics.add(state + " " + ageMillis);
                   }

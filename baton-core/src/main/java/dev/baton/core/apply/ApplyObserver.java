@@ -37,4 +37,7 @@ public interface ApplyObserver {
   default void onCompensationDeferred(OpenStep step) {}
 
   default void onCallClosed(OpenStep step) {}
+
+  /** A schedule has advanced without starting a task. */
+  default void onScheduleSkipped() {}
 }

@@ -14,7 +14,7 @@ import dev.baton.protocol.StartTask;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the commands that change schedules. It computes no due time. */
-record ScheduleApplier(ShardState state, TaskApplier tasks) {
+record ScheduleApplier(ShardState state, ApplyObserver observer, TaskApplier tasks) {
   /** Returns OK for a new schedule, and DUPLICATE if one had the ID. */
   CommandResult applyDefinition(PutSchedule command) {
     ScheduleTable schedules = state.getSchedules();
@@ -69,6 +69,7 @@ record ScheduleApplier(ShardState state, TaskApplier tasks) {
       record.setStartedCount(saved.getStartedCount() + 1).setLastTaskId(start.getTaskId());
     } else {
       record.setSkippedCount(saved.getSkippedCount() + 1);
+      observer.onScheduleSkipped();
     }
     state.getSchedules().putRecord(record.build());
     return CommandResults.OK;

@@ -55,7 +55,7 @@ public final class StateMachine {
             losses,
             new LocalEffectApplier(state, observer, steps, outcomes, losses));
     expiry = new ExpiryApplier(state);
-    schedules = new ScheduleApplier(state, tasks);
+    schedules = new ScheduleApplier(state, observer, tasks);
     requests = new RequestDeduplicator(state);
     children = new ChildApplier(state, steps, tasks);
     messages = new MessageApplier(state, children, parsedCommandApplier);

@@ -290,6 +290,11 @@ public final class ShardLeader implements ApplyObserver {
   }
 
   @Override
+  public void onScheduleSkipped() {
+    context.environment().metrics().recordScheduleSkip();
+  }
+
+  @Override
   public void onStateChanged(Task task) {
     if (!task.isActive()) {
       long ageMillis = context.state().getCalendarMillis(task) - task.getStartedAtMillis();

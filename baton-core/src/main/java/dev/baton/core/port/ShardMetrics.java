@@ -30,6 +30,9 @@ public interface ShardMetrics {
 
   default void recordTaskStart(String type) {}
 
+  /** A schedule has advanced without starting a task. */
+  default void recordScheduleSkip() {}
+
   /** A task has finished, or waits for an operator, {@code ageMillis} after its start. */
   default void recordTaskOutcome(String type, TaskState state, long ageMillis) {}
 }

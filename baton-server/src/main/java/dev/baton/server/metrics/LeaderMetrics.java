@@ -33,6 +33,7 @@ public final class LeaderMetrics implements ShardMetrics {
   private final Counter fencedUpdates;
   private final Counter fencedCalls;
   private final Counter readFailures;
+  private final Counter scheduleSkips;
   private final TaskTypeMetrics taskTypes;
 
   public LeaderMetrics(MeterRegistry registry) {
@@ -52,6 +53,10 @@ public final class LeaderMetrics implements ShardMetrics {
     readFailures =
         Counter.builder("baton.store.read.failures")
             .description("Reads of a shard's store that failed.")
+            .register(registry);
+    scheduleSkips =
+        Counter.builder("baton.schedule.skips")
+            .description("Times that a schedule advanced without starting a task.")
             .register(registry);
   }
 
@@ -104,6 +109,11 @@ public final class LeaderMetrics implements ShardMetrics {
   @Override
   public void recordTaskStart(String type) {
     taskTypes.recordStart(type);
+  }
+
+  @Override
+  public void recordScheduleSkip() {
+    scheduleSkips.increment();
   }
 
   @Override
