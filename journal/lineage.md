@@ -343,3 +343,63 @@ It now waits in those seeds, as it does for a frozen sender.
 | Tasks: a lease counts from the proposal | 573 § | `FENCING` |
 | Tasks: a new leader waits for the lease's extension | 292 § | `FENCING` |
 | Tasks: a transfer revokes the unsent permits | 0 § | `FENCING` |
+
+## Independent review of dated branches
+
+The reviewer had written no part of the rule. The two fixes below are the reviewer's, and only the seeds and the runs named here have checked them.
+
+### The changes to the simulation
+
+| Change | Justified? |
+|---|---|
+| A paused survivor receives no snapshot (seed 5299) | Yes. A witness beside two lost disks is outside P1, and storage.md says that such a shard cannot recover. A [backup](backup.md) now covers it. |
+| After a majority returns, only the current servers' entries must survive (seed 2800) | Yes. The others were on two lost disks. |
+| The current servers crash only while the shard has no leader; a lagging returned disk is excluded | Only with a stated assumption. P7 named two given-up machines, but one replaced machine is enough: see 21. |
+| Returned disks that await a branch are excluded | Yes, for the rule: they then are the later log, and nothing can tell. The price is that the current replica yields, so `diverged/` holds the only copy. |
+| Restores across a move that the membership has not recorded are excluded | Not checked on real servers. `baton cluster restore` cannot cause it, because it writes a new membership. |
+| The mutation "only replicas that have joined count" was removed | **No.** The rule matters without a wrong clock too, whenever given-up disks have been started after the recovery. The simulation lacks that fault and wrong wall clocks, which is why it also missed 20. The rule holds on real servers (row 6), and has its unit test. The fault is still missing. |
+
+### On real servers
+
+Three server processes with three shards and shiftable wall clocks, clients that write and read at every server, and a provider without deduplication.
+
+| # | Sequence | Before | After |
+|---|---|---|---|
+| 1 | c1 misses 5 s. The two other disks are replaced by copies that are a day old, without markers. | **19: the cluster continued in silence, 20 acknowledged starts were gone, and 20 calls were repeated.** P7 promised detection. | The calls are held, and none repeats. |
+| 2 | The same with two given-up disks | Waits, and the runbook's repair holds the tasks. | |
+| 3 | The same with one given-up disk with its marker, and an empty one | The same | |
+| 4 | One branch is dated a day ahead, and the clocks are right ever after. The lost log reboots twice, the current one once. Two lost disks return with markers. | **20: the current replica set all three shards aside.** 49 acknowledged starts were gone, and 726 reads returned given-up ones. | Passes |
+| 5 | The lost log's branch is dated an hour ahead. One disk returns, without its marker. | Nothing is lost, but **the two current servers stop,** also after that server has stopped. Erasing it ends that. The runbook now says so. | |
+| 6 | The same with two disks | Waits | |
+| 7 | Two given-up disks, one with its marker | Waits | |
+| 8 | No loss at all. a1 is replaced by an empty machine, which acknowledges with b1 while c1 is down. The old machine returns with its marker while b1 is down. | **21: a1 and c1 formed a quorum. 14 acknowledged starts were gone, and 14 calls were repeated.** | Not fixed |
+| 9 | Two disks return with random images and markers. Random kills and reboots interrupt each step of the repair. Two seeds before, one after, two rounds each. | Passes | Passes |
+| 10 | Earlier cases: two given-up disks with markers; old copies of one and two disks; a return while the peers reboot | | Pass |
+
+**19.** The age that tells a restore from a power loss was that of the surviving log, which here is the recent one. A committed entry is on every majority, so a majority that lacks one proves a rollback.
+A rejoiner takes the highest commit of its first query, and compares it with the answers to its second, so that an old answer proves nothing. It saves the result as `LossTerms.rollbackTerm`, and the leader then suspects a loss at any age.
+
+- Rejected: waiting for `accept-data-loss`, as for two empty disks. One lost disk beside a rebooted follower that lagged gives the same answers, and that cluster has lost nothing. It now needs `confirm-disks`.
+- My first test failed with the fix too: a restarted replica knows as committed only what its last snapshot covers. So the copies must precede that snapshot. Saving the commit index more often would delay acknowledgements behind that sync.
+- `DataLossRecoveryTest.repeatsNoCaptureAfterTwoOldCopiesReturnBesideLaggingDisk` fails without the fix. No check of the simulation requires the new term.
+
+**20.** A branch was dated at least 1 ms after its parent, so one clock that was ahead made all later dates count reboots instead of time. Branches now keep the plain time, and two lineages compare the latest of the branches that they do not share.
+Comparing only the last branches was rejected, because a leader that boots with its clock in 1970 would make the current log the earlier one. `LineageTest.yieldsToNoEarlierBranchAfterCommonOneFromClockThatWasAhead` failed first.
+
+**21** needs the option that was rejected above, an ID for each disk that the peers save at each join. c1 had answered the new machine's rejoin, so it could have known. A process that never stopped makes no query, so the ID would have to be in every message, and in the simulation's disks.
+That was too large a change to the core for the time left. P7 and the [known issues](bugs/T-replaced-machine.md) now state it, and a replacement under a new name is safe.
+
+A [later change](later-seeds.md) lets a replica yield although it holds a later branch that it does not know as committed. That is safe for its own entries. It widens "until the branch is committed, a returned disk can still win" to a voter that was cut off within that round trip.
+
+### An explicit first start, again
+
+Not built. Three designs were considered:
+
+| Design | Why not |
+|---|---|
+| A required flag or `baton cluster create` | Every first start that follows the documents of 0.1.0 would wait forever, and scripts that repeat the command at each boot gain nothing. |
+| `baton cluster init` writes a `cluster_id`, and a one-time permission to create it | A permission in the file is still there when the disks are erased, and servers cannot edit that file. One in the data directory is the flag again, as a further step on each machine. |
+| Workers or clients remember the cluster ID | They restart too, so it is evidence and no proof. |
+
+The erased servers have exactly the inputs of a first start, so nothing can be proven, and "explicit" means a step that old procedures lack. The statement therefore stays on the other side: `cluster_id` says that the cluster exists.
+A [restore](backup.md) requires a new one, which removes both kinds for restored clusters: no old disk starts, and no empty servers create a cluster.

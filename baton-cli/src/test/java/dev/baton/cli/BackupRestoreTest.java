@@ -139,6 +139,7 @@ class BackupRestoreTest {
     runClient("operator", "provider pause card --reason test");
     client.startTask("unsent", "leg", 1);
     client.startTask("cancelled", "leg", 1);
+    client.startTask("local", "ledger", 1);
     runClient("backup", "cluster backup --output DIR/backups --json").parseJson();
     stopProcesses();
     assertThat(runRestore("a1").errors()).contains("needs a new ID", "cluster_id: \"");
@@ -151,17 +152,24 @@ class BackupRestoreTest {
         .hasMessageContaining("belongs to cluster_id");
     startProcesses(NODE_NAMES);
     runClient("operator", "provider resume card --reason test");
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> runClient("operator", "task status unsent").output().contains("data_loss"));
+    client.signalTask("local", "go", 1);
+    for (String taskId : List.of("unsent", "cancelled", "local")) {
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> runClient("operator", "task status " + taskId).output().contains("data_loss"));
+    }
+    assertThat(localRuns).isEmpty();
     client.cancelTask("cancelled");
     assertThat(calls).isEmpty();
     writeAppliedCalls();
     JsonNode result = runReconcile("60s").parseJson();
-    assertThat(result.path("sent_effect_count").asInt()).isEqualTo(1);
+    assertThat(result.path("sent_effect_count").asInt()).isEqualTo(2);
     assertThat(result.path("not_applied_count").asInt()).isEqualTo(1);
     assertThat(client.awaitResult("unsent", Integer.class, TIMEOUT)).isEqualTo(1);
     assertThat(calls).extracting(Call::taskId).containsExactly("unsent");
+    assertThat(client.awaitResult("local", Integer.class, TIMEOUT)).isEqualTo(1);
+    assertThat(localRuns).containsExactly("local");
   }
 
   @Test
@@ -254,15 +262,18 @@ class BackupRestoreTest {
     int total = context.runEffect("hold", createCall(context, "hold"));
     context.awaitSignal("go", Integer.class, null);
     total += context.runChildTask("leg", ChildTask.of("leg", amount, Integer.class));
-    total +=
-        context.runLocalStep(
-            "ledger",
-            Integer.class,
-            () -> {
-              localRuns.add(context.getTaskId());
-              return 1;
-            });
+    total += writeLedger(context);
     return total + context.runEffect("capture", createCall(context, "capture"));
+  }
+
+  private Integer writeLedger(TaskContext context) {
+    return context.runLocalStep(
+        "ledger",
+        Integer.class,
+        () -> {
+          localRuns.add(context.getTaskId());
+          return 1;
+        });
   }
 
   private static EffectRequest<Integer> createCall(TaskContext context, String stepName) {
@@ -288,9 +299,10 @@ class BackupRestoreTest {
         calls.stream()
             .map(
                 call ->
-                    call.taskId().contains(".")
-                        ? named.formatted(call.taskId(), call.stepName())
-                        : "{\"effect_key\": \"%s\", ".formatted(call.effectKey()));
+                    (call.taskId().contains(".")
+                            ? named.formatted(call.taskId(), call.stepName())
+                            : "{")
+                        + "\"effect_key\": \"%s\", ".formatted(call.effectKey()));
     Stream<String> localLines = localRuns.stream().map(id -> named.formatted(id, "ledger"));
     Files.write(
         directory.resolve("applied.jsonl"),
@@ -346,6 +358,14 @@ class BackupRestoreTest {
                 1,
                 Integer.class,
                 (context, _) -> context.runEffect("book", createCall(context, "book")))
+            .registerTaskType(
+                "ledger",
+                1,
+                Integer.class,
+                (context, _) -> {
+                  context.awaitSignal("go", Integer.class, null);
+                  return writeLedger(context);
+                })
             .registerTaskType("store", 1, String.class, (_, text) -> text.length())
             .start();
     await().atMost(TIMEOUT).until(() -> runClient("operator", "cluster status").exitCode() == 0);

@@ -66,6 +66,49 @@ class ClientCommandsTest {
         .contains("\"input\":{\"é\":19.90}", "\"labels\":{\"k\":\"v\"}");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'effect_key':'ch_1','outcome':'succeeded'}|is not one of Baton's",
+        "{'task_id':'t','outcome':'succeeded'}|task_id and step_name",
+        "{'task_id':'t','step_name':'s','outcome':'paid'}|outcome must be",
+        "{'key':'k'}|unknown field 'key'",
+        "{'effect_key':|line 2"
+      })
+  void reconcileChangesNothingIfARecordIsInvalid(String line, String expectedError)
+      throws IOException {
+    Files.writeString(directory.resolve("applied"), "\n" + line.replace('\'', '"'));
+    addReply(200, "{'tasks':[{'id':'t'}]}");
+    addReply(200, "{'effects':[]}");
+
+    Result result = runClient("cluster reconcile --applied DIR/applied --reason restore --yes");
+
+    assertThat(result.errors()).contains("line 2", expectedError);
+    assertThat(requests).allMatch(request -> request.startsWith("GET"));
+  }
+
+  @Test
+  void backupRepeatsACutDuringWhichAMessageArrived() {
+    String sources =
+        "{'cluster_name':'c','cluster_id':'1','shards':[{'nodes':['a1'],'delivery_count':%d}]}";
+    String files = "{'files':[{'id':'0a','name':'CURRENT','size_bytes':0}]}";
+    addReply(200, sources.formatted(0));
+    for (int countBefore : List.of(0, 1)) {
+      // The first pass, the pause, the cut, and the resumption and closing.
+      List.of(sources.formatted(0), files, "{}", "{}", sources.formatted(countBefore), files)
+          .forEach(body -> addReply(200, body));
+      List.of(sources.formatted(1), "{}", "{}").forEach(body -> addReply(200, body));
+    }
+
+    Result result = runClient("cluster backup --output DIR/backups");
+
+    assertThat(result.errors()).contains("ended before the last checkpoint");
+    assertThat(result.output()).startsWith("Backup 1 holds");
+    assertThat(requests).filteredOn(request -> request.contains("resume-messages")).hasSize(2);
+  }
+
   @Test
   void resendSubmitsOnlyThePreviewedEffectsAndOnlyAfterConfirmation() {
     String preview =

@@ -58,6 +58,20 @@ class MessageDeliveryTest extends ShardFixture {
   }
 
   @Test
+  void appliesNoBatchDuringThePauseOfABackupAndEndsAnAbandonedPause() {
+    Command batch = startChildren(1);
+    executeCommand(Command.newBuilder().setSetMessagesPaused(true));
+    takeOver();
+
+    assertThat(executeCommand(batch.toBuilder())).isEqualTo(RESULT_CODE_STALE_COMMAND);
+    assertThat(shard.buildSummary().getDeliveryCount()).isZero();
+
+    runFor(Duration.ofSeconds(10));
+    assertThat(executeCommand(batch.toBuilder())).isEqualTo(RESULT_CODE_OK);
+    assertThat(shard.buildSummary().getDeliveryCount()).isEqualTo(1);
+  }
+
+  @Test
   void refusesTheLateCopyOfABatch() {
     Command earlierBatch = startChildren(1);
     takeOver();

@@ -71,6 +71,21 @@ class DataDirectoryTest {
   }
 
   @Test
+  void refusesInterruptedRestoreWhichAnotherRestoreReplaces() throws IOException {
+    Files.createFile(root.resolve(DataDirectory.RESTORE_FILE_NAME));
+    assertRefusedWithoutChange("zimlo", "a1", 24, "has not finished");
+
+    try (var target = new RestoreTarget(root, "zimlo", "b1", 24)) {
+      target.finishRestore(7);
+    }
+
+    try (DataDirectory directory = openDirectory("zimlo", "b1", 24)) {
+      assertThat(directory.getFounderId()).isEqualTo(7);
+      assertThat(directory.getShardDirectory(0)).doesNotExist();
+    }
+  }
+
+  @Test
   void refusesDirectoryInUse() throws IOException {
     try (var _ = openDirectory("zimlo", "a1", 24)) {
       assertRefusedWithoutChange("zimlo", "a1", 24, "in use by another server");

@@ -6,6 +6,7 @@ import static dev.baton.replica.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.storage.file.FileOperations;
+import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -292,6 +293,27 @@ class ReturnedDiskTest extends ClusterTestBase {
     assertThat(cluster.getNode("a").replica.hasState()).as("serves stale reads").isFalse();
     cluster.startNode("b");
     NODE_NAMES.forEach(name -> assertThat(awaitValues(name)).isEqualTo(expectedValues));
+  }
+
+  @Test
+  @ExpectedFailure("T-replaced-machine")
+  void formsNoQuorumWithReplacedMachineWhoseOnlyPeerHasMissedWrites() throws IOException {
+    cluster.crashNode("a");
+    Files.move(cluster.getDataDirectory("a"), root.resolve("a-original"));
+    Files.move(root.resolve("a-marker"), root.resolve("a-original-marker"));
+    cluster.startNode("a");
+    cluster.assertNoLoss("a");
+    cluster.crashNode("c");
+    cluster.commitValues(1);
+    cluster.cutPower(List.of("a"));
+    cluster.crashNode("b");
+
+    startWithOriginalDiskAndMarker();
+    cluster.startNode("c");
+
+    // Both wait 3 s for the silent voter before they elect a leader.
+    awaitCondition().pollDelay(ELECTION_WINDOW.multipliedBy(3)).until(() -> true);
+    assertThat(cluster.hasLeader()).isFalse();
   }
 
   @Test

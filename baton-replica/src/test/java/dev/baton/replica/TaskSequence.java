@@ -12,6 +12,7 @@ import dev.baton.core.port.StateReader;
 import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.StepId;
@@ -40,6 +41,7 @@ final class TaskSequence {
     event.getStepScheduledBuilder().getDefinitionBuilder().getRequestBuilder().setBody(payload);
     ShardRecord shard =
         ShardRecord.newBuilder()
+            .setFormatVersion(FormatVersions.STORED_STATE)
             .setLastTerm(term)
             .setLastInstance(instance)
             .setTimeMillis(value)

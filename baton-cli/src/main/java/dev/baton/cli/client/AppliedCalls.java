@@ -37,9 +37,17 @@ final class AppliedCalls {
    */
   record Call(
       long lineNumber, String effectKey, String taskId, String stepName, ObjectNode resolution) {
-    /** The key can differ from that in the lost writes, as for a child that has started again. */
-    boolean matchesStep(String stepKey, String name) {
-      return effectKey.equals(stepKey) || stepName.equals(name);
+    /**
+     * A child that has started again has other keys. For any other task, another key can be that of
+     * a later run with the same step names.
+     */
+    boolean matchesStep(String stepKey, String name, boolean isChild) {
+      return effectKey.equals(stepKey)
+          || (stepName.equals(name) && (effectKey.isEmpty() || isChild));
+    }
+
+    String getOutcome() {
+      return resolution.path("outcome").asText();
     }
 
     /** Without its task's ID, it is attributed to every task with the slot of its key. */
@@ -162,7 +170,7 @@ final class AppliedCalls {
         call.effectKey(),
         call.taskId());
     checkArgument(
-        Set.of("succeeded", "declined").contains(call.resolution().path("outcome").asText()),
-        "outcome must be succeeded or declined");
+        Set.of("succeeded", "declined", "not_applied").contains(call.getOutcome()),
+        "outcome must be succeeded, declined or not_applied");
   }
 }

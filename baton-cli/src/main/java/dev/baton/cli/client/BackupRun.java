@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Takes one backup, in two passes. The first copies the shards one at a time, so that no server
+ * Takes one backup, in two passes. The first copies a few shards at a time, so that no server
  * retains old files for long. The second takes checkpoints of all shards at once, and copies what
  * has changed since. See journal/backup.md.
  */
@@ -62,9 +62,10 @@ final class BackupRun {
     for (int attempt = 1; ; attempt++) {
       try {
         JsonNode shards = client.getJson(SOURCES_PATH).path("shards");
-        for (int shard = 0; shard < shards.size(); shard++) {
-          copyShardAhead(shard, shards.get(shard).path("nodes"));
-        }
+        ParallelCalls.processItems(
+            IntStream.range(0, shards.size()).boxed().toList(),
+            PARALLEL_CHECKPOINTS_PER_NODE,
+            shard -> copyShardAhead(shard, shards.get(shard).path("nodes")));
         return copyConsistentCut(shards.size());
       } catch (BatonException e) {
         if (attempt == MAX_ATTEMPT_COUNT

@@ -89,7 +89,7 @@ final class ReconcileCommand implements Callable<Integer> {
         String stepName = effect.path("step_name").asText();
         listedCounts.add(provider);
         if (calls.listOwnCalls(task.taskId).stream()
-            .anyMatch(call -> call.matchesStep(effectKey, stepName))) {
+            .anyMatch(call -> call.matchesStep(effectKey, stepName, task.taskId.contains(".")))) {
           recordedCounts.add(provider);
         }
       }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * is a completed step. None of its remaining calls has then been applied, whatever path it takes.
  */
 final class Reconciliation {
-  private static final int PARALLEL_TASK_COUNT = 64;
+  private static final int PARALLEL_TASK_COUNT = 256;
   private static final Duration ROUND_DELAY = Duration.ofMillis(500);
 
   /** A task that is held, or that has effects which the lost writes may have sent. */
@@ -102,7 +102,10 @@ final class Reconciliation {
 
   private void advanceTask(HeldTask task) throws InterruptedException {
     try {
-      Call pending = saveOutcomes(task.taskId);
+      Call pending = saveListedOutcomes(task);
+      if (pending == null) {
+        pending = saveOutcomes(task.taskId);
+      }
       if (pending == null) {
         pending = findCallOfMissingDescendant(task.taskId);
       }
@@ -125,31 +128,55 @@ final class Reconciliation {
     }
   }
 
+  /** Returns one of the records that it has saved, or null. Most rounds thus read no status. */
+  private @Nullable Call saveListedOutcomes(HeldTask task) throws InterruptedException {
+    Call saved = null;
+    for (JsonNode effect : task.listedEffects) {
+      String effectKey = effect.path("effect_key").asText();
+      String stepName = effect.path("step_name").asText();
+      for (Call call : calls.listOwnCalls(task.taskId)) {
+        if (call.matchesStep(effectKey, stepName, /* isChild= */ false)) {
+          saveOutcome(effect, call.resolution());
+          savedOutcomeCount.incrementAndGet();
+          saved = call;
+          break;
+        }
+      }
+    }
+    return saved;
+  }
+
   /** Returns a record that was no completed step before this call, or null. */
   private @Nullable Call saveOutcomes(String taskId) throws InterruptedException {
     List<Call> ownCalls = calls.listOwnCalls(taskId);
-    JsonNode steps =
-        ownCalls.isEmpty() ? ApiClient.createObject() : readStatus(taskId).path("steps");
+    JsonNode status = ownCalls.isEmpty() ? ApiClient.createObject() : readStatus(taskId);
     Call pending = null;
     for (Call call : ownCalls) {
-      JsonNode step = findStep(steps, call);
+      JsonNode step = findStep(status, call);
       String outcome = step == null ? "" : step.path("result").path("outcome").asText();
       if (step != null && outcome.isEmpty()) {
         saveOutcome(step, call.resolution());
         savedOutcomeCount.incrementAndGet();
       }
-      if (pending == null && (outcome.isEmpty() || outcome.equals("not_applied"))) {
+      if (pending == null && !isSettled(call, outcome)) {
         pending = call;
       }
     }
     return pending;
   }
 
-  private static @Nullable JsonNode findStep(JsonNode steps, Call call) {
-    for (JsonNode step : steps) {
+  private static boolean isSettled(Call call, String savedOutcome) {
+    return !savedOutcome.isEmpty()
+        && (!savedOutcome.equals("not_applied") || savedOutcome.equals(call.getOutcome()));
+  }
+
+  private static @Nullable JsonNode findStep(JsonNode status, Call call) {
+    boolean isChild = status.hasNonNull("parent_task_id");
+    for (JsonNode step : status.path("steps")) {
       if (step.has("effect_key")
           && !step.path("discarded").asBoolean()
-          && call.matchesStep(step.path("effect_key").asText(), step.path("name").asText())) {
+          && call.matchesStep(
+              step.path("effect_key").asText(), step.path("name").asText(), isChild)) {
         return step;
       }
     }

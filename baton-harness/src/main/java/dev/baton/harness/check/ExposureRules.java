@@ -69,6 +69,7 @@ record ExposureRules(FaultTimeline timeline) {
   private static boolean canExpose(CallHistory call, FaultEvent fault) {
     return fault.impact() != FaultImpact.NO_EXPOSURE
         && fault.impact() != FaultImpact.OVERLOAD
+        && fault.impact() != FaultImpact.BACKUP
         && fault.impact() != FaultImpact.CALL_DELAY
         && fault.impact() != FaultImpact.SERVER_REMOVAL
         && fault.impact() != FaultImpact.PROVIDER_FAULT

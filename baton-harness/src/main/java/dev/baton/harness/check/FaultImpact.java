@@ -20,6 +20,10 @@ public enum FaultImpact {
   SERVER_REMOVAL,
   /** As {@link #NO_EXPOSURE}, but short pauses or a degraded link can delay an admitted call. */
   CALL_DELAY,
+  /** As {@link #NO_EXPOSURE}: a restore may lose the writes from its start on. */
+  BACKUP,
+  /** Every server crashes, and continues from the last {@link #BACKUP}. */
+  RESTORE,
   /** As {@link #NO_EXPOSURE}: clients send more than the workload. */
   OVERLOAD,
   /**

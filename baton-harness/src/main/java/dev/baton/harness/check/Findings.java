@@ -31,6 +31,12 @@ public final class Findings {
     /** An isolated region received a call's outcome and did not send the following call. */
     MINORITY_WITHHELD_CALLS,
     MINORITY_REFUSED_WRITES,
+    /** It was saved after the start of the backup, which does not hold it. */
+    TASKS_LOST_IN_RESTORE,
+    /** A client repeated the start of such a task, which no promise covers. */
+    LOST_TASKS_STARTED_AGAIN,
+    /** A task of the backup had sent a call between the backup and the restore. */
+    RESTORED_TASKS_WITH_LOST_CALLS,
     OVERLOAD_REFUSALS,
     UNEXPECTED_REPLIES
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges and measures every task of a run. Tasks are independent, so they are checked in parallel.
@@ -52,12 +53,14 @@ public final class HistoryChecker {
   private final FaultTimeline timeline;
   private final List<TaskCheck> checks;
   private final TaskMeasurer measurer;
+  private final @Nullable RestoreRules restoreRules;
 
   private HistoryChecker(RunDescription run, EventIndex index) {
     this.run = run;
     this.index = index;
     runEvents = index.readEvents(Event.NO_TASK);
     timeline = new FaultTimeline(run);
+    restoreRules = RestoreRules.findRules(run);
     var exposureRules = new ExposureRules(timeline);
     checks =
         List.of(
@@ -98,7 +101,11 @@ public final class HistoryChecker {
     if (events.isEmpty()) {
       return; // The load generator of this index started fewer tasks than another.
     }
-    var task = new TaskHistory(events, run);
+    var task =
+        new TaskHistory(restoreRules == null ? events : restoreRules.adjustEvents(events), run);
+    if (restoreRules != null && !restoreRules.checkTask(task, result.findings())) {
+      return;
+    }
     checks.forEach(check -> check.checkTask(task, result.findings()));
     measurer.measureTask(task, result.measurements());
   }

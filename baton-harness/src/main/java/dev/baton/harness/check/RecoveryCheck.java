@@ -25,7 +25,7 @@ record RecoveryCheck(FaultTimeline timeline, ExposureRules exposureRules) implem
   public void checkTask(TaskHistory task, Findings findings) {
     for (CallHistory call : task.calls) {
       if (call.wasListed()) {
-        boolean permitted = exposureRules.permitsListing(call);
+        boolean permitted = exposureRules.permitsListing(call) || isHeldByRestore(task, call);
         if (!permitted) {
           findings.addViolationGroup(Rule.ONLY_EXPOSED_LISTED, classifyListing(task, call));
         }
@@ -41,6 +41,15 @@ record RecoveryCheck(FaultTimeline timeline, ExposureRules exposureRules) implem
     if (task.finalStatus != null && task.finalStatus.read().summary().state() != State.NOT_FOUND) {
       checkProgress(task, task.finalStatus.read().summary(), findings);
     }
+  }
+
+  private boolean isHeldByRestore(TaskHistory task, CallHistory call) {
+    return timeline.getFaults().stream()
+        .anyMatch(
+            fault ->
+                fault.impact() == FaultImpact.RESTORE
+                    && task.planned.timeNanos() < fault.startNanos()
+                    && call.listedNanos > fault.healNanos());
   }
 
   private void checkProgress(TaskHistory task, StatusSummary status, Findings findings) {

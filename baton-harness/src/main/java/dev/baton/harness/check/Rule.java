@@ -11,6 +11,7 @@ public enum Rule {
   CORRECT_OUTCOME("P1", "a saved outcome is the provider's"),
   CORRECT_BODY("P1", "a saved reply body is the provider's"),
   STEP_ORDER("P1", "a call is sent only after its predecessors"),
+  RESTORED_TASK_COMPLETES("P1", "a task of the backup completes after the restore"),
   APPLIED_ONCE("P2", "a step takes effect at most once"),
   CHILD_RUNS_ONCE("P2", "a child step runs one child and gets its result"),
   CHILD_COMPENSATED("P2", "a cancelled parent ends after its children have compensated"),

@@ -131,6 +131,11 @@ public final class BatonSystem implements SystemUnderTest {
   }
 
   @Override
+  public BackupControl getBackupControl() {
+    return new BackupControl(layout, this::getConfigFile);
+  }
+
+  @Override
   public boolean isMember(HostId host) {
     return membership.isMember(host);
   }

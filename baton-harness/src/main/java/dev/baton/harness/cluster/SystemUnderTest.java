@@ -50,6 +50,10 @@ public interface SystemUnderTest {
     throw new UnsupportedOperationException("This system's servers cannot be added or removed");
   }
 
+  default BackupControl getBackupControl() {
+    throw new UnsupportedOperationException("This system cannot be backed up");
+  }
+
   /** Returns whether the host's server is expected to become ready. */
   default boolean isMember(HostId host) {
     return true;

@@ -24,6 +24,8 @@ import java.time.Duration;
   @JsonSubTypes.Type(name = "cut_link", value = NetworkFaults.CutLink.class),
   @JsonSubTypes.Type(name = "cut_providers", value = NetworkFaults.CutProviders.class),
   @JsonSubTypes.Type(name = "copy_disk", value = DiskFaults.CopyDisk.class),
+  @JsonSubTypes.Type(name = "backup", value = BackupFaults.Backup.class),
+  @JsonSubTypes.Type(name = "restore", value = BackupFaults.Restore.class),
   @JsonSubTypes.Type(name = "fill_disk", value = DiskFaults.FillDisk.class),
   @JsonSubTypes.Type(name = "shift_clock", value = ClockFault.class),
   @JsonSubTypes.Type(name = "degrade_provider", value = LoadFaults.DegradeProvider.class),

@@ -65,6 +65,10 @@ final class LiveTask {
     enterStage(0, nowNanos);
   }
 
+  void markFinished() {
+    stageStart = plan.getStepCount();
+  }
+
   void markArrived(int stepIndex, int regionIndex) {
     arrivedMask |= 1L << stepIndex;
     callerRegionIndex = regionIndex;

@@ -32,6 +32,7 @@ public final class LoadGenerator implements AutoCloseable {
 
   private final WorkloadSettings settings;
   private final List<ProviderSettings> providers;
+  private final Path recordDirectory;
   private final GeneratorThread thread = new GeneratorThread();
   private final LiveTasks liveTasks = new LiveTasks();
   private final CompletableFuture<Void> preloaded = new CompletableFuture<>();
@@ -56,6 +57,7 @@ public final class LoadGenerator implements AutoCloseable {
       LoadShare share) {
     this.settings = settings;
     this.providers = providers;
+    this.recordDirectory = recordDirectory;
     providerEvents = new EventTailer(recordDirectory, Component.PROVIDERS);
     recorder = new EventWriter(recordDirectory, Component.CLIENTS);
     sender =
@@ -117,6 +119,10 @@ public final class LoadGenerator implements AutoCloseable {
   public void signalWaitingTasks(OptionalInt ownerRegionIndex) {
     recorder.accept(new SignalBurstStarted(System.nanoTime()));
     thread.execute(() -> driver.signalWaitingTasks(ownerRegionIndex));
+  }
+
+  public RestoreRecovery prepareRecovery() {
+    return new RestoreRecovery(recordDirectory, providers, thread, driver);
   }
 
   /**

@@ -48,7 +48,8 @@ final class SimulatedOperator {
 
   /** Returns false if the operator is busy, so that the effect must be offered again. */
   boolean tryReviewEffect(UnresolvedEffect effect) {
-    if (getProvider(effect).deduplicates()) {
+    // RestoreRecovery settles the effects that a restore holds.
+    if (getProvider(effect).deduplicates() || effect.reason().equals("data_loss")) {
       return true;
     }
     if (openInquiryCount == MAX_OPEN_INQUIRY_COUNT) {

@@ -11,6 +11,7 @@ import dev.baton.harness.record.Event.StatusQueried;
 import dev.baton.harness.record.Event.WriteKind;
 import dev.baton.harness.workload.CallId;
 import dev.baton.harness.workload.PlanGenerator;
+import dev.baton.harness.workload.TaskPlan;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -109,6 +110,26 @@ final class TaskDriver {
         handleNewStage(task);
       }
     }
+  }
+
+  /** Finds out whether a restore has lost the task, and follows it again if it had finished. */
+  void followRestoredTask(int taskIndex, TaskPlan plan) {
+    LiveTask task = liveTasks.findTask(taskIndex);
+    if (task == null) {
+      var finishedTask = new LiveTask(taskIndex, sender.pickAvailableRegion(), plan);
+      finishedTask.markFinished();
+      liveTasks.add(finishedTask);
+      scheduleFinalRead(finishedTask);
+    } else if (task.isStarted()) {
+      statusReader.readStatusIfStopped(task, () -> {});
+    }
+  }
+
+  void repeatSignal(CallId step, TaskPlan plan) {
+    sender.sendUnrecordedWrite(
+        client.sendSignal(step.taskIndex(), plan.getStepName(step.stepIndex())),
+        sender.pickAvailableRegion(),
+        RetryPolicy.UNTIL_ANSWERED);
   }
 
   /** Sends the withheld signals: all, or those of one region's tasks, through the other regions. */

@@ -65,13 +65,16 @@ public record Report(
       throws IOException {
     try (var index = new EventIndex(recordings)) {
       HistoryChecker.Result result = HistoryChecker.checkRun(run, index);
+      boolean hasRestore =
+          run.faults().stream().anyMatch(fault -> fault.impact() == FaultImpact.RESTORE);
+      Set<Rule> rules =
+          Sets.filter(applicableRules, rule -> hasRestore || rule != Rule.RESTORED_TASK_COMPLETES);
       CompositionRecord composition = CompositionRecord.readFile(recordings.getFirst().directory());
       if (composition == null) {
-        return summarizeResult(
-            run, result, Sets.filter(applicableRules, rule -> !rule.needsComposition()));
+        return summarizeResult(run, result, Sets.filter(rules, rule -> !rule.needsComposition()));
       }
       result.checkComposition(composition);
-      return summarizeResult(run, result, applicableRules);
+      return summarizeResult(run, result, rules);
     }
   }
 

@@ -93,6 +93,10 @@ final class Verdict {
   }
 
   private void checkFaultCoverage(FaultEvent fault) {
+    requireThat(
+        fault.impact() != FaultImpact.RESTORE
+            || findings.getCount(Counter.RESTORED_TASKS_WITH_LOST_CALLS) > 0,
+        "No task of the backup sent a call between the backup and the restore");
     if (fault.impact() == FaultImpact.PROVIDER_FAULT) {
       requireThat(
           result.measurements().getEffects(fault).affectedRequestCount() > 0,

@@ -2,6 +2,7 @@ package dev.baton.harness.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,8 +15,9 @@ public final class Commands {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 
-  /** Runs the command to its end, and throws with its output unless it exits with 0. */
-  public static void runCommand(List<String> command) throws IOException {
+  /** Runs the command to its end and returns its output, or throws unless it exits with 0. */
+  @CanIgnoreReturnValue
+  public static String runCommand(List<String> command) throws IOException {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     process.getOutputStream().close();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
@@ -24,5 +26,6 @@ public final class Commands {
       throw new IOException(
           "%s exited with %d: %s".formatted(command.getFirst(), exitCode, output));
     }
+    return output;
   }
 }

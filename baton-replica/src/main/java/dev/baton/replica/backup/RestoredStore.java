@@ -58,7 +58,8 @@ public record RestoredStore(Path directory, StoreResources resources) {
                 "the history of instance=%d was damaged on the server that supplied it"
                     .formatted(damagedChunks.getFirst().getInstance()));
           }
-          return new ShardState(store).getTasks().getLiveTaskCount();
+          var _ = new ShardState(store);
+          return HistoryCatalog.listLiveInstances(store).length;
         });
   }
 

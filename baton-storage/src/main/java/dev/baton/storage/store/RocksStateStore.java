@@ -542,6 +542,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
    * failure there, such as a missing permission, does not count as one of this store.
    */
   public StoreCheckpoint createCheckpoint(Path target) throws IOException {
+    // A file that grew afterward would be copied again.
+    writeMetadata(history::sealFile);
     var checkpoint = new StoreCheckpoint(target, openView());
     closeLock.readLock().lock();
     try {
