@@ -133,3 +133,42 @@ Three full-size runs of `main-job` at `48ef3d26` met a contended host, and all f
 
 The first is no measure of speed, but it shows what admission does not cover: the preloaded tasks alone exceeded the capacity, and some were idle for 82 s.
 Seed 62031 then passed at `645b8d17`, which differs only in formatting and documents, with a wait of 73 s.
+
+## The mean delay of the busiest leader
+
+With each server's stages logged twice a second, `overload/steps` showed why the step that first exceeds the capacity failed. The region with 60% of the clients had a mean shard-thread delay of 70 to 340 ms,
+while another's was 3 to 25 ms, so the latter went on admitting starts that the former had to apply. The standing delay was 0 in half of the samples whose mean was over 50 ms. Backlogs had [the same defect](backlog-pacing.md#the-signal).
+
+`ClusterDelay` now adds the mean delay of the busiest leading server as a pressure on surges only. The usual rates still follow the standing delay, which ignores pauses. A surge of starts also gets half a second of the bucket instead of three.
+[overload-results.md](overload-results.md) compares the two signals on a cluster.
+
+| Attempt | Result |
+|---|---|
+| The mean for reads too | A failed region's reads are a surge on the survivors, and a cold server refused reads at the base load. Reads cost no other server, so they are exempt. |
+| The mean from a stream's first second, and half the growth rate at a saturated CPU | The preload of 100,000 tasks had 22% of them after 38 s, because a cold compiler delays threads whatever is admitted. Both were undone. |
+| A target of 36 ms, with half of the workers' delay | Every p99 was under 1 s, but only 4,200 to 5,000 calls/s completed, against 6,300 to 7,000. That run's host was slower too. The target is 54 ms, with a quarter. |
+
+**The tail on one core is the workers' collector.** Young collections took 300 to 550 ms every 2 to 3 s, because their one thread shares the core with the server's threads. They took under 200 ms at the base load.
+
+## Running tasks that exceed the capacity
+
+The first version of `overload/capacity-loss` left every region a quarter of its two cores for 150 s. The delays of the queues stayed near half a second, so FIFO queues did share the capacity, and calls were 1.5 to 3 s late.
+The harm began with [handovers](placement.md#a-busy-cluster), which moved a server's shards to peers that were as overloaded.
+
+| Code | Longest call delay | Tasks that moved | Effects listed without cause |
+|---|---|---|---|
+| Before | 115.5 s | 36,014 | 42 |
+| No handover between busy servers, late timers stop starts, and a paced backlog is FIFO after 30 s | 8.7 s | 0 | 0 |
+
+The three changes were not run apart. The last two each have a test in `BacklogPacingTest` that failed before: retries could keep a backlog full, so that its youngest task never ran, and pacing hid late timers from the controller.
+Both runs failed all the same, because the load generator's retries saturated its two cores and 16 GiB, so it could not read the final statuses. The scenario now gives each region one core, and the generator five.
+
+## The refusals of the main job
+
+`overload/decisions` has the main job's faults, and its refusals were logged by cause. The report counts only refused starts and signals.
+
+| When | What | Cause |
+|---|---|---|
+| The first seconds after a return | 70 starts and 160 signals | The returned server's cold HTTP threads. Four times that is the main job's 700 to 1,000, which is an inference: no full-size run has logged causes. |
+| A takeover at the base load | No start or signal. Reads on the survivors, for up to 25 s. | A survivor's reads triple, which counts as a surge. |
+| A takeover during a sale | The sale's starts, and reads | Commits and shard threads, as intended |

@@ -55,6 +55,8 @@ The scaled runs had no change of leader, and their shards have a quarter of the 
 The mistake was to let pressure limit new calls, which are foreground work. Now a queue is a backlog only at a mean wait of 2 s. Under any pressure its rate is at least 1.1 times its arrivals, plus its peak size in a minute.
 The pacer can therefore no longer protect a cluster whose running tasks alone exceed its capacity.
 
+A later run overshot to 21,700 calls/s, at a p99 of 1.48 s. With half the gain from spare CPU, the [mean delay](admission-control.md#the-mean-delay-of-the-busiest-leader) and [no handover](placement.md#a-busy-cluster), the p99 was 672 ms, and the drain took 35 s instead of 29 s.
+
 ## Other backlogs
 
 Single runs at the same load. Only the unpaced restart had the usual status reads.

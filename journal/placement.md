@@ -117,3 +117,11 @@ A server with fewer shards looks slower, because its fixed costs remain. So a sh
 | `keepsLeadersWhileAnotherServerIsBusyToo`, `keepsLeadersDuringRepeatedBursts` | `movesNothingInOverloadOfAllServers`, `movesNothingForDelayThatAllServersShare`, `movesNothingForJitterAndPauses`. A busy peer and a delay of 7 s no longer prevent a move. |
 | `movesNoShardInEitherDirectionOnceSuccessorsOfSlowServerAreBusy`, `keepsLeadersOnSlowServerDuringOutageOfAnother` | `sizesShareOfSlowerMachineByItsCapacity`, `keepsShardsOnSlowServerThatOnlySurvivorCannotCarry` |
 | `ShardThreadTest.weightsLagByItsDuration` | `DelayWindowTest`, `ExecutorProbeTest` |
+
+## A busy cluster
+
+In `overload/provider-outage`, a server at 77% of its CPU had a shard-thread delay of 450 ms for a second, and gave all eight shards to peers at 72 and 80%, whose threads then lagged as much. 27,601 tasks moved, and the run failed.
+Only a CPU use of 90% explained a thread's delay, but one thread saturates before two cores do. Under a host that withholds the cores for 20 ms at a time, a saturated server even measured 55 to 70%.
+
+A thread's delay is now no bottleneck while the server and half of its peers use 60% of their CPU, or while all peers have queues of 30 ms themselves. Disks, links, workers and the comparison of capacities still count.
+The scenario then passed. The cost: in such a cluster, a server whose threads are slow for another reason keeps its shards until its CPU use shows it. `SlowServerSimulationTest.movesNothingForOneSaturatedThreadWhilePeersAreBusy` failed before.
