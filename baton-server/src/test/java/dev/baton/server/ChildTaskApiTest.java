@@ -9,8 +9,11 @@ import dev.baton.sdk.BatonClient;
 import dev.baton.sdk.BatonWorker;
 import dev.baton.sdk.ChildFuture;
 import dev.baton.sdk.ChildTask;
+import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.TaskContext;
+import dev.baton.sdk.TaskStatus;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,11 +29,25 @@ class ChildTaskApiTest extends ServerTestBase {
     try (var _ =
         BatonWorker.builder(cluster.createEndpoint("a1", "worker"), "a")
             .registerTaskType("trip", 1, Integer.class, ChildTaskApiTest::runTrip)
+            .registerTaskType("leg", 1, Integer.class, ChildTaskApiTest::runLeg)
             .start()) {
       client.startTask("trip-1", "trip", TASK_COUNT);
       await().atMost(TIMEOUT).until(() -> receivedKeys.size() == TASK_COUNT);
       replyPermits.release(TASK_COUNT);
-      cluster.stopServer("c1");
+      // A call that is open at the crash would stay unresolved at this provider.
+      List<String> legIds =
+          client.getStatus("trip-1").steps().stream()
+              .map(TaskStatus.StepStatus::childTaskId)
+              .toList();
+      for (String legId : legIds) {
+        await().atMost(TIMEOUT).until(() -> client.getStatus(legId).steps().size() == 2);
+      }
+      for (int index = 0; index < TASK_COUNT; index++) {
+        client.signalTask(legIds.get(index), "ticketed", true);
+        if (index == TASK_COUNT / 2) {
+          cluster.stopServer("c1");
+        }
+      }
       await().atMost(TIMEOUT).until(() -> client.getStatus("trip-1").steps().size() > TASK_COUNT);
 
       String childId = requireNonNull(client.getStatus("trip-1").steps().getFirst().childTaskId());
@@ -67,13 +84,21 @@ class ChildTaskApiTest extends ServerTestBase {
     assertThat(response.body()).contains("INVALID_PLAN", "ferry");
   }
 
+  private static Integer runLeg(TaskContext context, Integer amount) {
+    Integer captured =
+        context.runEffect(
+            "capture", EffectRequest.post("card", "/captures", amount, Integer.class));
+    context.awaitSignal("ticketed", Boolean.class, Duration.ofHours(1));
+    return captured;
+  }
+
   private static Integer runTrip(TaskContext context, Integer childCount) {
     List<ChildFuture<Integer>> payments =
         IntStream.range(0, childCount)
             .mapToObj(
                 index ->
                     context.startChildTask(
-                        "payment-" + index, ChildTask.of(TASK_TYPE, index, Integer.class)))
+                        "payment-" + index, ChildTask.of("leg", index, Integer.class)))
             .toList();
     int sum = payments.stream().mapToInt(ChildFuture::get).sum();
     context.awaitSignal("confirmed", Void.class);
