@@ -81,3 +81,7 @@ The simulation also found a second `cancel_requested` event in a child that had 
 
 `scenarios/composition.yaml` passed its first run, with 1,960 bookings, 2,360 compensated or cancelled children, 2,740 updates and 630 due times. `CompositionCheckTest` changes one fact
 of a correct record for each of its rules.
+A second run, with another seed and region, passed too. A build that started a second child for 1% of the steps, and whose cancelled parents did not wait, failed it with 74 extra children,
+148 unexplained calls, 39 repeated signals and 287 children that were not compensated in time. The rules for updates and schedules have failed only on changed records.
+
+Not tested: a child on a worker of 0.1.0, and an accepted loss with children on real servers.
