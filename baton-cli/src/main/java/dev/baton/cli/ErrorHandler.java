@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -47,6 +48,7 @@ final class ErrorHandler {
   private static @Nullable String findUserMessage(Exception failure) {
     return switch (failure) {
       case NoSuchFileException e -> e.getFile() + ": no such file or directory";
+      case NotDirectoryException e -> e.getFile() + ": not a directory";
       case AccessDeniedException e -> e.getFile() + ": permission denied";
       case FileAlreadyExistsException e -> e.getFile() + ": the file already exists";
       case BatonException _, IllegalArgumentException _, IOException _, UncheckedIOException _ ->

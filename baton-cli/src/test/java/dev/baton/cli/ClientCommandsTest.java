@@ -90,6 +90,22 @@ class ClientCommandsTest {
   }
 
   @Test
+  void backupWaitsForASourceThatRefusesReads() {
+    String sources = "{'shards':[{'nodes':['a1','b1'],'delivery_count':0}]}";
+    String files = "{'files':[{'id':'0a','name':'CURRENT','size_bytes':1}]}";
+    List.of(sources, sources, files).forEach(body -> addReply(200, body));
+    addReply(503, "{'code':'NOT_READY'}");
+    addReply(200, "{}");
+    addReply(403, "{'code':'FORBIDDEN'}");
+    addReply(200, "{}");
+
+    assertThat(runClient("cluster backup --output DIR/backups").exitCode()).isEqualTo(5);
+
+    assertThat(requests).filteredOn(request -> request.contains("/files/0a")).hasSize(2);
+    assertThat(requests).noneMatch(request -> request.contains("/b1/"));
+  }
+
+  @Test
   void backupRepeatsACutDuringWhichAMessageArrived() {
     String sources =
         "{'cluster_name':'c','cluster_id':'1','shards':[{'nodes':['a1'],'delivery_count':%d}]}";

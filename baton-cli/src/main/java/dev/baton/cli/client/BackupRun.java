@@ -44,6 +44,7 @@ final class BackupRun {
   private final RateLimiter byteLimiter;
   private final AtomicLong copiedBytes = new AtomicLong();
   private final Map<Integer, String> sourceNamesByShard = new ConcurrentHashMap<>();
+  private volatile JsonNode sources = ApiClient.createObject();
 
   BackupRun(ApiClient client, BackupWriter writer, Output output, double maxBytesPerSecond) {
     this.client = client;
@@ -61,12 +62,13 @@ final class BackupRun {
   BackupManifest takeBackup() throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {
-        JsonNode shards = client.getJson(SOURCES_PATH).path("shards");
+        sources = client.getJson(SOURCES_PATH).path("shards");
+        int shardCount = sources.size();
         ParallelCalls.processItems(
-            IntStream.range(0, shards.size()).boxed().toList(),
+            IntStream.range(0, shardCount).boxed().toList(),
             PARALLEL_CHECKPOINTS_PER_NODE,
-            shard -> copyShardAhead(shard, shards.get(shard).path("nodes")));
-        return copyConsistentCut(shards.size());
+            this::copyShardAhead);
+        return copyConsistentCut(shardCount);
       } catch (BatonException e) {
         if (attempt == MAX_ATTEMPT_COUNT
             || ExitCodes.convertErrorCode(e.getCode()) != ExitCodes.UNAVAILABLE) {
@@ -79,12 +81,13 @@ final class BackupRun {
   }
 
   /** Selects the source of {@code shard}. Only the previous one has files that need no copy. */
-  private void copyShardAhead(int shard, JsonNode reachableNames)
-      throws IOException, InterruptedException {
+  private void copyShardAhead(int shard) throws IOException, InterruptedException {
     String previousName =
         sourceNamesByShard.getOrDefault(shard, writer.findPreviousSource(shard).orElse(""));
     List<String> nodeNames =
-        reachableNames
+        sources
+            .path(shard)
+            .path("nodes")
             .valueStream()
             .map(JsonNode::asText)
             .sorted(Comparator.comparing(name -> !name.equals(previousName)))
@@ -101,6 +104,8 @@ final class BackupRun {
           throw e;
         }
         failures.add(e.getMessage());
+        // The later shards then do not wait for a server that has failed.
+        sources = client.getJson(SOURCES_PATH).path("shards");
       }
     }
     throw new BatonException(

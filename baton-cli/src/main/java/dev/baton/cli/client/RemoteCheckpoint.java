@@ -1,6 +1,7 @@
 package dev.baton.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import dev.baton.replica.backup.BackupService;
 import dev.baton.sdk.BatonException;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 /** A checkpoint of one shard on one server, which is renewed until it is closed. */
 final class RemoteCheckpoint implements AutoCloseable {
   private static final Duration RENEWAL_INTERVAL = BackupService.IDLE_TIMEOUT.dividedBy(4);
+  private static final Duration MAX_READ_DELAY = Duration.ofMinutes(10);
 
   private final ApiClient client;
   private final String nodeName;
@@ -49,9 +51,21 @@ final class RemoteCheckpoint implements AutoCloseable {
     Thread.startVirtualThread(this::renewUntilClosed);
   }
 
+  /** A server under pressure refuses reads but no renewal. Another source would be copied whole. */
   byte[] readFrame(String fileId, long offset) throws InterruptedException {
-    return client.getBytes(
-        new ApiPath(path.encoded() + "/files/" + fileId).withQuery("offset", offset));
+    ApiPath filePath = new ApiPath(path.encoded() + "/files/" + fileId).withQuery("offset", offset);
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (true) {
+      try {
+        return client.getBytes(filePath);
+      } catch (BatonException e) {
+        if (!e.getCode().equals(BatonException.UNAVAILABLE)
+            || stopwatch.elapsed().compareTo(MAX_READ_DELAY) > 0) {
+          throw e;
+        }
+        sendAction("renew");
+      }
+    }
   }
 
   @Override
@@ -72,9 +86,13 @@ final class RemoteCheckpoint implements AutoCloseable {
     }
   }
 
+  private void sendAction(String action) throws InterruptedException {
+    client.sendJson("POST", new ApiPath(path.encoded() + "/" + action), ApiClient.createObject());
+  }
+
   private void trySendAction(String action) {
     try {
-      client.sendJson("POST", new ApiPath(path.encoded() + "/" + action), ApiClient.createObject());
+      sendAction(action);
     } catch (BatonException _) {
       // The server closes the checkpoint after its idle timeout, which a later read reports.
     } catch (InterruptedException _) {
