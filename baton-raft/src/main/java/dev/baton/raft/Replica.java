@@ -134,8 +134,13 @@ public final class Replica {
    * released it. Only then may a peer's store at that position replace the local one.
    */
   public boolean hasCommitted(LineagePosition position) {
+    // The branch that excludes a lost entry may not have arrived. A store without a lineage is from
+    // release 0.1.0, and its term is an estimate.
+    boolean hasSameTerm =
+        position.lineage().branches().isEmpty() || state.log.coversPosition(position.position());
     return position.position().index()
             <= Math.min(state.log.getCommitIndex(), state.log.getSyncedIndex())
+        && hasSameTerm
         && !state.log.getLineage().excludes(position);
   }
 

@@ -245,6 +245,15 @@ class LineageTest {
   }
 
   @Test
+  void refusesStoreOfLostLogBeforeTheBranchHasArrived() {
+    ScriptedReplica node = startWithLostEntries();
+    node.completeSync();
+
+    assertThat(node.replica.hasCommitted(createPosition(LINEAGE, 2, 5))).isTrue();
+    assertThat(node.replica.hasCommitted(createPosition(LINEAGE, 3, 5))).isFalse();
+  }
+
+  @Test
   void passesOnLossOfLeaderWhoseBranchHasNotArrived() {
     var node = ScriptedReplica.startFollower(3, 1, 1);
     node.committedByPeer.put("c", createPosition(BRANCHED, 1, 2));
