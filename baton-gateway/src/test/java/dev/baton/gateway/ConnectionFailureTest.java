@@ -216,6 +216,30 @@ class ConnectionFailureTest {
   }
 
   @Test
+  void replacesOnlyHttp2ConnectionWhileItsLastCallIsOpen() {
+    fixture.configureProvider(
+        provider.getUrl(),
+        HTTP_2,
+        "request_timeout: 10m",
+        "max_connections_per_server: 1",
+        "max_requests_per_connection: 1");
+    var slowCallCount = new AtomicInteger();
+    provider.setHandler(
+        arrival -> {
+          if (arrival.request().path().equals("/slow")) {
+            slowCallCount.incrementAndGet();
+          } else {
+            arrival.request().response().end();
+          }
+        });
+    var slow = fixture.startCall("/slow", VALID_PERMIT);
+    waitUntil(() -> slowCallCount.get() == 1);
+
+    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+    assertThat(slow).isNotDone();
+  }
+
+  @Test
   void detectsSilentHttp2ConnectionBeforeRequestTimeout() throws IOException {
     var droppedPort = new AtomicInteger();
     try (var proxy =

@@ -120,7 +120,7 @@ final class ConnectionPool {
         Ints.min(
             Math.ceilDiv(exchangeCount, exchangesPerConnection),
             parallelLimit,
-            endpoint.maxConnectionCount() - connections.size());
+            endpoint.maxConnectionCount() + countReplaceableConnections() - connections.size());
     for (int missingCount = targetCount - connectingCount; missingCount > 0; missingCount--) {
       if (connectingCount++ == 0) {
         connectProgressAtNanos = nowNanos;
@@ -140,6 +140,17 @@ final class ConnectionPool {
                 }
               });
     }
+  }
+
+  /**
+   * An HTTP/2 connection that has reached its request limit can stay open for the slowest of many
+   * calls, which all further calls would wait for. One of them may overlap its replacement.
+   */
+  private int countReplaceableConnections() {
+    return exchangesPerConnection > 1
+            && connections.stream().anyMatch(HttpConnection::hasReachedRequestLimit)
+        ? 1
+        : 0;
   }
 
   /** Opens a connection without a request. It replaces any earlier one that no request has used. */

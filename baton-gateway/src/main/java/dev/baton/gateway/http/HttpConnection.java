@@ -86,9 +86,14 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
 
   /** Encodes the request of {@code exchange}. The caller flushes the channel. */
   final void writeRequest(Exchange exchange, long nowNanos) {
-    retired |= ++requestCount >= endpoint.maxRequestsPerConnection();
+    requestCount++;
+    retired |= hasReachedRequestLimit();
     setResetOnClose(!hasLargeSuccessfulRequest);
     encodeRequest(exchange, nowNanos);
+  }
+
+  final boolean hasReachedRequestLimit() {
+    return requestCount >= endpoint.maxRequestsPerConnection();
   }
 
   final boolean hasCarriedRequest() {
