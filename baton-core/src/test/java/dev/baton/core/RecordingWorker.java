@@ -22,6 +22,7 @@ final class RecordingWorker implements WorkerSession {
 
   final List<TaskNotification> notifications = new ArrayList<>();
   final List<TaskHistory> histories = new ArrayList<>();
+  final List<Long> revokedEpochs = new ArrayList<>();
   long queueingDelayMillis;
   boolean draining;
   boolean failsToSend;
@@ -77,6 +78,8 @@ final class RecordingWorker implements WorkerSession {
     checkState(!failsToSend, "The session cannot send");
     if (message.hasHistory()) {
       histories.add(message.getHistory());
+    } else if (message.hasRevoked()) {
+      revokedEpochs.addAll(message.getRevoked().getEpochsList());
     } else if (message.hasNotification()) {
       TaskNotification notification = message.getNotification();
       notifications.add(notification);

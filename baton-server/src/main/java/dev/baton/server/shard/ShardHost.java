@@ -84,6 +84,7 @@ public final class ShardHost {
     replica = startReplica.apply(new Listener());
     tickListener =
         () -> {
+          runGuarded(() -> shard.setTakeoverExpected(replica.expectsTakeover()));
           runGuarded(shard::tick);
           drained = shard.isDrained();
           warmingUpWorkers = shard.isWarmingUpWorkers();
