@@ -5,7 +5,6 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.admission.ShardAdmission;
-import dev.baton.core.admission.WorkClass;
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.ArchiveReadPlanner;
 import dev.baton.core.apply.EntryView;
@@ -14,7 +13,6 @@ import dev.baton.core.leader.LoadDecision;
 import dev.baton.core.leader.ResultOutbox;
 import dev.baton.core.leader.ShardLeader;
 import dev.baton.core.leader.SuspectTasks;
-import dev.baton.core.leader.TakeoverPreloader;
 import dev.baton.core.leader.TermStartClock;
 import dev.baton.core.leader.WorkerDirectory;
 import dev.baton.core.port.Election;
@@ -64,8 +62,6 @@ public final class Shard {
   private @Nullable LoadedState loaded;
   private @Nullable ShardLeader leader;
   private @Nullable PendingTerm pendingTerm;
-  private @Nullable TakeoverPreloader preloader;
-  private boolean isTakeoverExpected;
 
   public Shard(ShardSettings settings, ShardEnvironment environment) {
     replica =
@@ -151,43 +147,6 @@ public final class Shard {
     }
   }
 
-  /** Tells whether the leader is suspected, and this replica would succeed it. */
-  public void setTakeoverExpected(boolean isExpected) {
-    ShardEnvironment environment = replica.environment();
-    if (isExpected != isTakeoverExpected && leader == null && pendingTerm == null) {
-      stopPreloading();
-      if (isExpected
-          && loaded != null
-          && !environment.allowance().get().isAboveTarget(WorkClass.BACKLOG)) {
-        preloader =
-            new TakeoverPreloader(
-                replica.settings().shard(),
-                loaded.state(),
-                workers,
-                environment.monotonicClock().getNanos());
-      }
-    }
-    isTakeoverExpected = isExpected;
-  }
-
-  private void continuePreloading() {
-    if (preloader == null) {
-      return;
-    }
-    if (preloader.isExpired(replica.environment().monotonicClock().getNanos())) {
-      stopPreloading();
-    } else if (isTakeoverExpected && leader == null) {
-      preloader.announceTasks(requireNonNull(loaded).state());
-    }
-  }
-
-  private void stopPreloading() {
-    if (preloader != null) {
-      preloader.revokeSamples();
-      preloader = null;
-    }
-  }
-
   public boolean isLeader() {
     return leader != null;
   }
@@ -231,7 +190,6 @@ public final class Shard {
     } else if (loaded != null && samples.isActive()) {
       samples.sendSampleIfDue(loaded.state(), replica.environment().monotonicClock().getNanos());
     }
-    continuePreloading();
     replica.outbox().sendReport(leader == null ? 0 : leader.getTerm());
     historyLoader.tick();
     if (loaded != null) {
@@ -375,15 +333,7 @@ public final class Shard {
 
   private void answerLoad(WorkerSession session, ExecutionId execution, boolean isIsolated) {
     if (loaded != null && Messages.isSample(execution)) {
-      if (preloader != null && preloader.admitLoad(loaded.state(), session, execution)) {
-        historyLoader.loadHistory(
-            loaded.state(),
-            session,
-            TaskHistory.newBuilder().setExecution(execution),
-            () -> answerLoad(session, execution, isIsolated));
-      } else {
-        samples.answerLoad(loaded.state(), session, execution);
-      }
+      samples.answerLoad(loaded.state(), session, execution);
       return;
     }
     TaskHistory.Builder history = TaskHistory.newBuilder().setExecution(execution);

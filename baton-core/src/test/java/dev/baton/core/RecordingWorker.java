@@ -22,7 +22,6 @@ final class RecordingWorker implements WorkerSession {
 
   final List<TaskNotification> notifications = new ArrayList<>();
   final List<TaskHistory> histories = new ArrayList<>();
-  final List<Long> revokedEpochs = new ArrayList<>();
   long queueingDelayMillis;
   boolean draining;
   boolean failsToSend;
@@ -78,8 +77,6 @@ final class RecordingWorker implements WorkerSession {
     checkState(!failsToSend, "The session cannot send");
     if (message.hasHistory()) {
       histories.add(message.getHistory());
-    } else if (message.hasRevoked()) {
-      revokedEpochs.addAll(message.getRevoked().getEpochsList());
     } else if (message.hasNotification()) {
       TaskNotification notification = message.getNotification();
       notifications.add(notification);

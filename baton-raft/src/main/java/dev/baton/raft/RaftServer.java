@@ -127,11 +127,6 @@ public final class RaftServer {
     context.getPeer(peerName).isPaused = isPaused;
   }
 
-  /** Returns whether {@code peerName} has not answered within the suspicion timeout. */
-  public boolean isSuspected(String peerName) {
-    return context.getPeer(peerName).getHealth() != Peer.Health.ALIVE;
-  }
-
   /** Sets the time of the next proposals. Unlike {@link #tick}, it visits no replica. */
   public void advanceTime(long nowMillis) {
     context.advanceTime(nowMillis);

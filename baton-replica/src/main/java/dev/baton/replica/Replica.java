@@ -27,12 +27,6 @@ public interface Replica extends ReplicatedLog {
   /** Returns whether the replica is so far behind its leader that a read would time out. */
   boolean hasBacklog();
 
-  /**
-   * Returns whether the leader's server is silent, and this replica is its preferred successor. It
-   * stays true until the shard has a leader that answers and, if that is this replica, has started.
-   */
-  boolean expectsTakeover();
-
   /** Returns the name of the node that this replica believes to be the leader. */
   @Nullable String getLeaderName();
 

@@ -218,11 +218,6 @@ final class SupervisedReplica implements Replica, StateProgress {
   }
 
   @Override
-  public boolean expectsTakeover() {
-    return testNode(RaftNode::expectsTakeover);
-  }
-
-  @Override
   public @Nullable String getLeaderName() {
     RaftNode node = runningNode;
     return node == null ? null : node.getLeaderName();

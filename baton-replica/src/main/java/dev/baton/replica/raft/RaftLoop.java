@@ -186,10 +186,6 @@ public final class RaftLoop implements Executor, Closeable {
     return name.equals(nodeName) || !server.hasFailed(name);
   }
 
-  boolean isServerSuspected(String name) {
-    return !name.equals(nodeName) && server.isSuspected(name);
-  }
-
   private CompletableFuture<ByteString> enqueueEnvelope(String senderName, ByteString bytes) {
     // To Raft, an envelope over the limit is lost.
     if (queuedBytes.get() < MAX_QUEUED_BYTES) {

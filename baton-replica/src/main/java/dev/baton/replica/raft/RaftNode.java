@@ -68,7 +68,6 @@ public final class RaftNode {
 
   private volatile ReplicaStatus status;
   private volatile boolean isLeading;
-  private volatile boolean expectsTakeover;
   private volatile long overdueIndex;
   private volatile long currentFollowerIndex;
   private volatile Set<String> congestedNames = Set.of();
@@ -183,11 +182,6 @@ public final class RaftNode {
 
   public boolean hasBacklog() {
     return !isLeading && applier.getAppliedIndex() < overdueIndex;
-  }
-
-  /** See {@link dev.baton.replica.Replica#expectsTakeover}. */
-  public boolean expectsTakeover() {
-    return expectsTakeover;
   }
 
   public @Nullable String getLeaderName() {
@@ -400,31 +394,6 @@ public final class RaftNode {
     Replica replica = requireNonNull(core);
     startReadRound(replica);
     startLeadershipIfReady(replica);
-    updateTakeoverExpectation();
-  }
-
-  private void updateTakeoverExpectation() {
-    String leaderName = status.leaderName();
-    if (leaderName == null) {
-      return;
-    }
-    if (leaderName.equals(context.nodeName())) {
-      if (leadership != null && leadership.isActive() && expectsTakeover) {
-        // It must follow the listener's start, which would otherwise see a false suspicion.
-        context.shardExecutor().execute(() -> expectsTakeover = false);
-      }
-      return;
-    }
-    expectsTakeover = loop.isServerSuspected(leaderName) && isPreferredSuccessor(leaderName);
-  }
-
-  /** The priorities follow {@link #assignedNames}, and the election needs the other followers. */
-  private boolean isPreferredSuccessor(String leaderName) {
-    List<String> followerNames =
-        assignedNames.stream().filter(name -> !name.equals(leaderName)).toList();
-    return status.hasState()
-        && followerNames.indexOf(context.nodeName()) == 0
-        && followerNames.stream().noneMatch(loop::isServerSuspected);
   }
 
   /** Called after each {@link RaftLoop#CHECK_INTERVAL_MILLIS}. */

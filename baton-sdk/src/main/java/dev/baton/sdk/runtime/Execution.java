@@ -131,7 +131,7 @@ final class Execution {
 
   /** Returns false unless a {@link Checkpoint} can later show that the task has not changed. */
   synchronized boolean tryDetach(long nowNanos) {
-    isDetached = canAdopt() && !Messages.isSample(id);
+    isDetached = canAdopt();
     if (isDetached && earliestResumeNanos - nowNanos < 0) {
       earliestResumeNanos = nowNanos;
     }
@@ -146,7 +146,7 @@ final class Execution {
         || newId.getInstance() != id.getInstance()
         || newId.getGeneration() != id.getGeneration()
         || checkpoint.getHistoryId() != historyId
-        || (!Messages.isSample(id) && checkpoint.getUpdateStamp() != updates.getUpdateStamp())
+        || checkpoint.getUpdateStamp() != updates.getUpdateStamp()
         || checkpoint.getStepCount() != steps.getStepCount()
         || checkpoint.getCompletedCount() != steps.getCompletedCount()) {
       return false;
@@ -158,13 +158,13 @@ final class Execution {
     return true;
   }
 
-  /** A sample that has added nothing to its history has no update whose fate is unknown. */
   private boolean canAdopt() {
     return !ended
         && thread.isBlocked()
         && historyId != 0
-        && (Messages.isSample(id) ? updates.isEmptySinceLoad() : updates.getUpdateStamp() != 0)
-        && steps.isDescribedByCounts();
+        && updates.getUpdateStamp() != 0
+        && steps.isDescribedByCounts()
+        && !Messages.isSample(id);
   }
 
   /** Returns true until the execution has received a notification or has been started. */

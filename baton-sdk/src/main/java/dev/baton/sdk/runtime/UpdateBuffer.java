@@ -27,7 +27,6 @@ final class UpdateBuffer {
   private int byteCount;
   private int maxStepCount = Limits.MAX_STEP_COUNT;
   private boolean hasSentUpdate;
-  private boolean hasSentContent;
   private long updateStamp;
 
   UpdateBuffer(ExecutionId executionId, Consumer<WorkerMessage> sender) {
@@ -46,11 +45,6 @@ final class UpdateBuffer {
    */
   long getUpdateStamp() {
     return update == null ? updateStamp : 0;
-  }
-
-  /** Returns whether no update has had content, and none is buffered. */
-  boolean isEmptySinceLoad() {
-    return update == null && !hasSentContent;
   }
 
   void setMaxStepCount(int maxStepCount) {
@@ -152,7 +146,6 @@ final class UpdateBuffer {
       boolean isProvable =
           update.getStepsCount() > 0 || (!hasSentUpdate && StepRules.isEmptyUpdate(update));
       updateStamp = isProvable ? Messages.computeUpdateStamp(executionId) : 0;
-      hasSentContent |= !StepRules.isEmptyUpdate(update);
       hasSentUpdate |= !StepRules.requestsLocalPermit(update);
       update = null;
       byteCount = 0;

@@ -21,8 +21,6 @@ class AdoptionTest extends RuntimeFixture {
   private static final long HISTORY_ID = 77;
   private static final ExecutionId NEW_ID = ID.toBuilder().setTerm(2).setEpoch(9).build();
 
-  private static final ExecutionId SAMPLE_ID = ID.toBuilder().clearTerm().clearEpoch().build();
-
   /** The task waits for its first step. */
   private static final Checkpoint CHECKPOINT =
       Checkpoint.newBuilder()
@@ -54,45 +52,6 @@ class AdoptionTest extends RuntimeFixture {
     completeFirstStep(NEW_ID, CHECKPOINT);
 
     assertThat(takeOnlyUpdate().getExecution()).isEqualTo(NEW_ID);
-  }
-
-  @Test
-  void continuesAPreloadedSample() {
-    preloadSample(RuntimeFixture::sleepTwice, "first");
-
-    completeFirstStep(NEW_ID, CHECKPOINT);
-
-    TaskUpdate update = takeOnlyUpdate();
-    assertThat(update.getExecution()).isEqualTo(NEW_ID);
-    assertThat(update.getSteps(0).getName()).isEqualTo("second");
-  }
-
-  @Test
-  void loadsATaskThatHasChangedSinceItsSample() {
-    preloadSample(RuntimeFixture::sleepTwice, "first");
-
-    wakeAt(CHECKPOINT.toBuilder().setCompletedCount(1));
-
-    assertOnlyLoad(NEW_ID);
-  }
-
-  @Test
-  void loadsATaskWhoseSampleHasAddedAStep() {
-    preloadSample(RuntimeFixture::sleepTwice);
-
-    completeFirstStep(NEW_ID, CHECKPOINT);
-
-    assertOnlyLoad(NEW_ID);
-  }
-
-  @Test
-  void loadsATaskWhoseSampleWasRevoked() {
-    preloadSample(RuntimeFixture::sleepTwice, "first");
-    revokeEpoch(0);
-
-    completeFirstStep(NEW_ID, CHECKPOINT);
-
-    assertOnlyLoad(NEW_ID);
   }
 
   @Test
@@ -208,13 +167,6 @@ class AdoptionTest extends RuntimeFixture {
             notification
                 .setStarted(SPECIFICATION)
                 .setCheckpoint(Checkpoint.newBuilder().setHistoryId(HISTORY_ID)));
-    takeMessages();
-  }
-
-  private void preloadSample(TaskDefinition<String, ?> code, String... openSleepNames) {
-    openSession(code);
-    sendNotification(SAMPLE_ID, notification -> notification.setPrefetch(true));
-    sendHistory(createHistory(SAMPLE_ID, openSleepNames).setHistoryId(HISTORY_ID));
     takeMessages();
   }
 

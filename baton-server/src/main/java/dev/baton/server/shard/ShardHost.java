@@ -84,7 +84,6 @@ public final class ShardHost {
     replica = startReplica.apply(new Listener());
     tickListener =
         () -> {
-          runGuarded(() -> shard.setTakeoverExpected(replica.expectsTakeover()));
           runGuarded(shard::tick);
           drained = shard.isDrained();
           warmingUpWorkers = shard.isWarmingUpWorkers();
