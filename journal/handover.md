@@ -59,4 +59,10 @@ A worker with a delay above 250 ms keeps nothing, because it may be the reason f
 
 `HandoverTest` and three cases of `OwnerChangeTest` are new. Two cases of `FormerLeaderCallsTest` now let 50 ms pass, because a handover waits 20 ms for an unused permit, and one uses 40 results to reach the new limit of reports.
 `CallDispatchTest.forwardsResultWhoseHandlerThrows` expects a speculative result and its confirmation instead of a completion.
-The simulation's groups have fewer than 100 tasks, so it covers the protocol but not the retained owners.
+The simulation's groups have fewer than 100 tasks, so half of its seeds retain every group. In seeds -1,000 to 999, 85 terms retained a worker, and none of those seeds failed.
+
+## A local step that starts late
+
+By reading: a worker runs an attempt once its permit has arrived, if the server has answered a ping within 500 ms. The revocation follows the permit on the same connection, and a planned move does not wait for it to arrive.
+So an attempt can start after its epoch was superseded, by as much as that connection is delayed. It was permitted before, the new owner counts it as unknown, and its result is refused, so no promise is broken.
+A ping before every attempt would shorten that time and not remove it. [The manual](../docs/local-steps.md#stale-workers) now says so.

@@ -1,7 +1,7 @@
 # What the seeds beyond 50,000 found
 
 **Problem.** Only 60,000 seeds had run on the [lineage rule](lineage.md), and seed 50806 failed. The search went on from 30,000, on whichever core was current.
-Ten more seeds failed up to 450,000, all of them after a loss of most disks. None concerns a cluster that has only had crashes, partitions and pauses.
+Twelve more seeds failed up to 650,000, all of them after a loss of most disks. None concerns a cluster that has only had crashes, partitions and pauses.
 A seed's run changes with the core, so these numbers identify the findings, and are no regression tests.
 
 ## Defects of the core
@@ -11,6 +11,7 @@ A seed's run changes with the core, so these numbers identify the findings, and 
 | 239410 | `SurvivingEntries` | **A given-up majority acknowledged a write although it had reached the current replica.** Its leader had that replica's term, so its claim ended the pre-votes, and its appends were ignored without a reply. | The replica rejects them, which shows its branch. `LineageTest.showsItsBranchToLeaderOfReturnedDisksInTheSameTerm` failed first. |
 | 348479 | `ReadQuorum` | A surviving follower kept the read round of its former leader, and echoed it to the new leader of the same term. | Another leader in the same term gets a new `Follower`. The same server leading that term again is not covered. |
 | 373357 | `ReportedLoss` | **A loss was not reported.** The source of a rejoin got a later disk between its answer and the copy, so the saved loss term was too early, and an old branch seemed to answer it. | A copy that ends in a later term than its target repeats the query. |
+| 479854 | `CommittedState` | **A witness applied current entries to a given-up store.** Its log had committed the store's index, in another term, and had not received the branch that shows the conflict. | `Replica.hasCommitted` compares the term too. `LineageTest.refusesStoreOfLostLogBeforeTheBranchHasArrived` failed first. |
 | 353546, 422605 | Liveness | Two leaders started a branch within 50 ms. The later one lost, and its holder never yielded to the earlier, committed one. | Only the branches that a replica knows as committed count on its own side. No proposal follows any other. |
 
 ## Errors of the simulation
@@ -24,3 +25,8 @@ A seed's run changes with the core, so these numbers identify the findings, and 
 | 392569 | The fault that returns a majority excludes disks that await a branch, and did not know of the rollback term. | It does now. |
 
 The author of these changes also narrowed the two checks.
+
+## Open
+
+479930 fails `LeaderCompleteness`, and 577997 `ElectionSafety`. In both, a move was pending at the loss, and a replica with the other side's voters won an election just after the recovery.
+That looks like the [known limit](lineage.md#limits) of copies from both sides of a move. Neither was examined further, and no check was changed for them.

@@ -24,8 +24,10 @@ Seconds after the restart. Triples are half, 90% and the last of the 24 shards. 
 Those commits precede the changes to the snapshots and to the early shard below. With them, one run of `ea19ee46` applied its backlogs after **15.7/20.5/20.7 s**, and led its shards after 24.6/27.9/27.9 s.
 Until then the p99.9 stayed below 390 ms. **Both targets are still missed:** the shards return 8 s late, and the peak call delay was 1,528 ms, with two stalls.
 
-**Open: a slow sync at the end of the backlog.** Those stalls came 21 s after the restart, when two servers reported a slow write of their logs. The regions share one disk. A run of `c9cf6dc2` had the same at the same time.
-Two causes are possible, and neither was tested. The last snapshots may sync all of the catch-up's history pages, or the release of the backlog may delete gigabytes of segments at once.
+**A slow sync at the end of the backlog.** Those stalls came 21 s after the restart, when two servers reported a slow write of their logs. The regions share one disk. A run of `c9cf6dc2` had the same at the same time.
+The disk's counters in a later run, which had no slow sync, point to the deletion of segments. The disk wrote 630 to 710 MiB/s for the last 6 s of the backlog, while the p99.9 stayed at 316 to 425 ms.
+In the 2 s after it, it discarded 785 MiB/s instead of 60, and the p99.9 was 668 ms, although the first handover fell into that time too. A server now deletes only 16 MiB more than it has written, or one segment, in each 250 ms.
+**That cause is not proven:** on another disk, deleting 3 GB delayed a sync by 10 ms, and syncing 3 GB by 110 ms.
 
 | Cause | Evidence | Change |
 |---|---|---|
@@ -39,6 +41,24 @@ Two causes are possible, and neither was tested. The last snapshots may sync all
 | The handover itself | [handover.md](handover.md) | |
 
 The survivors' part is small: in a scaled run their Raft and peer threads used 0.32 cores during the copy, and 0.27 before it. So the copy is limited by a count, and not by their allowance. Slowing it would prolong their double load.
+
+### Clients during the catch-up
+
+They returned as soon as the server listened, and took 0.9 to 1.4 of its 8 cores. A saturated server with backlogs now answers them with `NO_QUORUM`, so the SDK's client avoids it.
+In one run each of `peak-early-second-fault`, the last backlog ended after 17.3 s instead of 18.9 s, and the first shard returned after 18.1 s instead of 19.3 s. The later engine has other changes too.
+The price is that the survivors keep those clients, also for up to 10 s after a second failure.
+
+**Eight shards within 20 s are still missed.** The steps take another 5 to 6 s. Doubling them would gain about 3 s, and was not built, because the first step alone already delays calls by over 400 ms.
+
+### One failure counted twice
+
+After an isolation of 3 s the shards returned after 21 to 41 s, so later faults of `peak-takeover-series` met 9 to 12 shards in one region. The server passed as flapping, for three reasons:
+
+- Its status from before the isolation became valid again for a moment. It even got a shard for that.
+- While it was isolated, it counted a failure for each peer.
+- The two minutes between two failures counted from the return. They are now 90 s.
+
+Its shards now return within 8 s of an isolation and 20 s of a crash. Those ten returns had no stall, and peak call delays of 298 to 468 ms, with a median of 390 ms.
 
 ### Replaying the log, or installing the state
 
@@ -77,6 +97,19 @@ but would leave one store for the time of a whole installation. It was not built
 The calls of region a were the latest. It had led nothing yet, so its first shards came at once, to code that was not compiled.
 A scaled run with 12 shards, and the isolation 17 s after the restart, passed with 1,792 ms and three short stalls. Four of its backlogs were still unapplied, and its own crash had 988 ms.
 So withholding the early shard helps the return and probably harms such a takeover. That trade was not measured.
+
+Two later runs at full size had no violation of P6, so those two remain unexplained. A scaled scenario on overloaded cores showed one way to get them: an outcome that is still uncommitted 1 s later does not count as exposed.
+
+| Engine | Peak call delay, ms | Handovers in the first 3 s | Refusals |
+|---|---|---|---|
+| As above | About 6,900 in region c | 8 or more | 41,175 |
+| The returned server starts from its peers' cost of a shard | 3,830, with a stall of 10 s | 3 | 15,277 |
+
+Its own first sample of that cost included its compilers. It therefore seemed to need far more than its CPU, and passed shards to the other survivor, which was saturated too.
+`PlacementPolicyTest.keepsShardsOfSecondFailureOnServerThatStillCompiles` reproduces that with six handovers.
+
+**The scenario still fails.** Two regions carry the load at about 90% of their CPU during a takeover. The returned one was 98% busy, and 1.9 of its 8 cores were compiling the leader's, the gateway's and the worker's code, which it had run for 2 s.
+That needs either less CPU for each call, or a return that ends about 10 s sooner.
 
 ### Tests
 
@@ -131,5 +164,5 @@ Caching the histories on the server would save only the read, which takes 1 to 1
 | **400 ms** | 0 | 0 | 2 | 0 | 2 |
 | 400 ms, or 300 ms for a peer without a silence of 150 ms in the last minute | 0 | 0 | 2 | 0 | 2 |
 
-The last design is a patch in `election-designs.txt`. It would gain 100 ms on a quiet cluster, with a send lease of 300 ms, and is the only way found to a median of 700 ms.
-It does not ship. The simulation's noise is stationary, while the first long pause of an overload follows a quiet minute. And the promises allow a server to pause for 400 ms.
+The last design [now ships](takeover.md#a-shorter-timeout-for-a-regular-peer). At the time it was a patch that would gain 100 ms on a quiet cluster, with a send lease of 300 ms, and is the only way found to a median of 700 ms.
+It did not ship. The simulation's noise is stationary, while the first long pause of an overload follows a quiet minute. And the promises allow a server to pause for 400 ms.

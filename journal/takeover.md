@@ -3,6 +3,31 @@ The later ones, and their figures, are from commit 86bc872.
 
 # Shortening the takeover
 
+## A shorter timeout for a regular peer
+
+A timeout of 400 ms alone gives a peak call delay of about 730 ms, so the target of 700 ms needs a shorter one. A fixed 300 ms has [12 to 51 false takeovers](return-time.md#options-that-were-compared) in 30 simulated minutes with pauses.
+A peer now gets 300 ms only after a minute without a silence of 150 ms, which had no more of them than 400 ms. The send lease fell to 300 ms, so that its wait still ends before the election.
+
+The earlier objection was that the first long pause follows a quiet minute. That remains for a pause of the whole host. The survivors of a takeover pause most, so nobody is regular for 10 s after any failure.
+
+`peak-takeover-series` at 30,000 calls/s, one run of each engine. The second also has the changes of other areas, and [preloading](takeover-preloading.md) on one survivor. Times are in ms.
+
+| | 400 ms | 300 ms for a regular peer |
+|---|---|---|
+| Peak call delay of the ten faults | 1,261; 801; 770; 911; 2,327; 1,091; 946; 1,025; 1,034; 827 | 757; 890; 700; 766; 813; 885; 706; 1,133; 836; 869 |
+| Median; worst | 985; 2,327 | **825; 1,133** |
+| Stalls | 1 | 0 |
+| Exposed calls with deduplication, p50 | 344 to 557 | 302 to 588 |
+| Their p99: median; worst | 2,262; 3,920 | 2,104; 2,507 |
+| One link is cut | 396 | 393 |
+| A region cannot send | 1,552, with 3 stalls | 863 |
+| A region cannot receive | 1,975, with a stall | 1,724, with a stall |
+
+**The median of 700 ms and the worst of 1 s are missed.** The faults are 44 s apart, so one survivor has always just returned, and regards nobody as regular. Its calls had a median of 888 ms, and the other's 672 ms.
+What remains above the floor of about 630 ms is [the workers' replays and pauses](takeover-preloading.md). The worst fault of the first run also had uneven shards, [for this reason](return-time.md#one-failure-counted-twice).
+
+The exposed calls of a region that cannot receive have a p99 of 13.5 and 16.0 s. Probably its gateway keeps confirming them, although no reply can reach it. That was not examined.
+
 ## The port
 
 The fixes of release 0.1.0 and the features since needed these changes:
@@ -100,7 +125,7 @@ so the runs were short of CPU, and differences below about 100 ms are noise.
 The four changes gain about 170 ms together. These runs do not resolve the gain of the first or the fourth. For the first, the servers' own timestamps at peak do: leaders started 50 to 115 ms after the detection, instead of
 [170 to 210 ms](raft-driver.md#at-peak-load).
 
-## The failure timeout stays at 400 ms
+## The failure timeout stayed at 400 ms
 
 300 ms would gain 100 ms. But the [simulation](raft-core.md#takeover-options) then has 18 false takeovers in 30 minutes at 5% loss, and 16 with pauses of up to 300 ms. A server's collector paused for up to 206 ms at peak,
 with all its cores. A false takeover lists about 10,000 open calls as unresolved and reloads a third of all tasks. The send lease ends before the election does, so shortening it alone gains nothing.
