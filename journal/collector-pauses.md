@@ -17,12 +17,12 @@ About 1.3 to 2 KB for each call, and 80% of what survives one collection survive
 
 | Owner | KB | Objects |
 |---|---|---|
-| The task's input, latest reply and result: strings, records, lists | About 4.8 | About 165 |
+| The task's input, latest reply and result: strings, records, lists | About 4.5 | About 165 |
 | Stack chunks; a third of the threads retain a second one | 1.4 | 1.5 |
 | The virtual thread and the SDK's runtime | About 1.7 | About 43 |
 
 A task replaces its latest reply and its stack chunk at each step, and keeps both through its next sleep or signal wait, for half a minute on average. So old regions fill with garbage between live inputs, and a mixed collection copies mostly live data.
-Copying is 70% of a pause. The SDK can remove little of that: its own objects are created once for each task.
+Copying is over half of a pause, and scanning cards the rest. The SDK can remove little of that: its own objects are created once for each task.
 
 ## Options of the worker
 
