@@ -66,3 +66,15 @@ Three runs of `main-job` with the phases, on one contended host, with different 
 | Trap limits of 1, `GCTimeRatio=4` | 100 | Passed | 354; 388 | 70/141; 102/664 | 1.3; 5.0; 1.3 s |
 
 The last run had shard 95, worker 51, HTTP 45, Raft 42, store 40, gateway 36, collector 19, sessions 11 and the workers' collector 10 µs.
+
+## On half the cores
+
+This did not run at full size. One run had half of the peak on 2 cores a region, with heaps to match. That overstates the costs that do not follow the load, and the harness's own 2 cores lagged 10 to 18% of the time.
+
+| Phase | Calls/s | µs a call | Cores busy | Call delay p50/p99 ms | Stalls |
+|---|---|---|---|---|---|
+| Three regions | 15,105 | 330 | 80% | 121/537 | None |
+| After a region's crash | About 12,600 | About 310 | 97% in the takeover | 455/2,202 for the whole run | 13, until the end. 38,658 requests were refused. |
+
+**Three regions carry the load, and two do not.** Two regions of 4 cores have 266 µs for a call, with no room for a takeover. Busier threads are cheaper by themselves: the shard threads took 79 µs instead of about 100.
+With two collector threads, the workers' pauses had a median of 171 ms, and 224 after the crash.

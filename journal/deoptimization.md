@@ -39,3 +39,5 @@ At full size the servers' compilers used 1.1 to 1.6 cores in the 2 s after a fau
 **Servers keep the limits of 0.** In [both full-size runs](cpu-per-call.md#at-full-size) with limits of 1, the return stalled, with peaks of 4.7 and 5.0 s, and in the run between them it did not.
 The likely cause is that a returned server has compiled apply as a follower, and discards that code when it starts to lead, while its compilers are saturated. That is not established: the host was contended, and those two runs also had a smaller heap.
 A run on a quiet host that separates the two would be worth 25 µs a call.
+
+**Workers keep them too.** In one run of `overload/worker-deployment`, the restarts of two workers with limits of 1 had peak delays of 591 and 780 ms, and that of the third, with limits of 0, had 552. The scenario's limit is 400.
