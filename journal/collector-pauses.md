@@ -63,3 +63,12 @@ to 2.5% for 2 GB of 12.5. Every takeover and backlog exceeds that.
 | 4 and 10 | 3,666; 4,343 with 11% of steal time | 121; 119 | 19; 24 |
 
 **Chosen: 8 and 10,** between the two, because 6 µs is too much for the last 300 MiB. That setting is an interpolation, and had not run at full size when it was chosen.
+
+One later run at a quarter of the size had heaps of 500 to 3,100 MiB, and a crash and return of the third region:
+
+| Surviving server | Largest heap MiB | Collector before the crash, µs a call for one region | Time paused in the 40 s after the takeover |
+|---|---|---|---|
+| HotSpot's options | 998 | 8.5 | 1.1 s |
+| 8 and 10 | 780; the returning server had 882 | 11.2 | 1.5 s |
+
+So a fifth less heap costs a third more collection, or about 4 µs a call at full size. That return had no stall.
