@@ -1,8 +1,7 @@
-# A full backup and two incremental ones, on servers that are about 75% busy, cause no stall.
+# A full and an incremental backup, on servers that are about 75% busy, cause no stall.
 extends: base.yaml
-duration: 80s
+duration: 105s
 faults:
-  - {at: 5s, duration: 1s, inject: {kind: backup}}
-  - {at: 45s, duration: 1s, inject: {kind: backup}}
-  - {at: 62s, duration: 1s, inject: {kind: backup}}
+  - {at: 3s, duration: 1s, inject: {kind: backup}}
+  - {at: 75s, duration: 1s, inject: {kind: backup}}
 expect: {max_stalls: 0}

@@ -25,9 +25,6 @@ import java.util.stream.Stream;
  */
 final class DataLossApplier {
 
-  /** Keeps new owner epochs above those that clients and providers saw in the lost writes. */
-  private static final long SKIPPED_EPOCH_COUNT = 1L << 24;
-
   private final ShardState state;
   private final StepTransitions steps;
 
@@ -54,7 +51,7 @@ final class DataLossApplier {
         .clearDataLosses()
         .addAllDataLosses(earlierLosses)
         .addDataLosses(loss)
-        .setLastEpoch(record.getLastEpoch() + SKIPPED_EPOCH_COUNT);
+        .setLastEpoch(record.getLastEpoch() + DataLosses.SKIPPED_EPOCH_COUNT);
     skipLostDueTimes(loss.getAccepted());
     updateOpenEffects();
     return CommandResults.OK;

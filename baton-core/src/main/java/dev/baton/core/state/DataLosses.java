@@ -2,12 +2,18 @@ package dev.baton.core.state;
 
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.Mutation;
+import dev.baton.core.port.StateReader;
 import dev.baton.protocol.AttemptId;
 import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.ParentLink;
+import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.TaskProgress;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Relates a shard's suspected and accepted data losses to the steps of its tasks. */
@@ -21,7 +27,34 @@ public final class DataLosses {
   /** The index of a step that is being scheduled, which follows any release. */
   public static final int NEW_STEP_INDEX = Integer.MAX_VALUE;
 
+  /** Keeps new owner epochs above those that clients and providers saw in the lost writes. */
+  public static final long SKIPPED_EPOCH_COUNT = 1L << 24;
+
   private DataLosses() {}
+
+  /**
+   * Returns the changes that give each group of a restored {@code store} a new epoch. Its first
+   * reads precede the first transfer, and would show an epoch that the lost writes had superseded.
+   */
+  public static List<Mutation> listEpochChanges(StateReader store) {
+    ShardRecord.Builder shard = HistoryCatalog.readShardRecord(store).toBuilder();
+    shard.setLastEpoch(shard.getLastEpoch() + SKIPPED_EPOCH_COUNT);
+    var mutations = new ArrayList<Mutation>();
+    store.scan(
+        Keyspace.LIVE,
+        new byte[] {StateKeys.GROUP},
+        new byte[] {StateKeys.GROUP + 1},
+        (key, value) -> {
+          shard.setLastEpoch(shard.getLastEpoch() + 1);
+          GroupRecord.Builder group =
+              StoredValues.parseValue(GroupRecord.parser(), value).toBuilder()
+                  .setEpoch(shard.getLastEpoch());
+          return mutations.add(new Mutation(Keyspace.LIVE, key, group.build().toByteArray()));
+        });
+    mutations.add(
+        new Mutation(Keyspace.LIVE, StateKeys.encodeShardKey(), shard.build().toByteArray()));
+    return mutations;
+  }
 
   /** Returns the losses whose writes may have sent a step of {@code task}, oldest first. */
   public static List<DataLoss> listLosses(ShardState state, Task task, StepKind kind) {

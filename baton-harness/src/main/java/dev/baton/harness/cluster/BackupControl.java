@@ -77,12 +77,13 @@ public final class BackupControl {
 
   private String runCommand(List<String> arguments) throws IOException {
     Stopwatch stopwatch = Stopwatch.createStarted();
-    String output =
-        Commands.runCommand(
-            JavaCommand.buildCommand(
-                List.of("-XX:+UseSerialGC", "-Xmx1g"),
-                BatonSystem.MAIN_CLASS,
-                Commands.joinWords(List.of("cluster"), arguments)));
+    List<String> command =
+        JavaCommand.buildCommand(
+            List.of("-XX:+UseSerialGC", "-Xmx1g"),
+            BatonSystem.MAIN_CLASS,
+            Commands.joinWords(List.of("cluster"), arguments));
+    // It shares the cores of the clients and providers, whose delay would count as the cluster's.
+    String output = Commands.runCommand(Commands.joinWords(List.of("nice", "-n", "19"), command));
     Files.writeString(
         layout.directory().getLogDirectory().resolve("backup.log"),
         "%s took %s: %s%n".formatted(arguments.getFirst(), stopwatch, output),

@@ -2,6 +2,7 @@ package dev.baton.replica.backup;
 
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.HistoryCatalog;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -18,6 +19,7 @@ import dev.baton.storage.store.StoreException;
 import dev.baton.storage.store.StoreResources;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
@@ -35,10 +37,12 @@ public record RestoredStore(Path directory, StoreResources resources) {
           LogPosition position = StoreDescriptors.describeStore(store).position();
           var lineage = new Lineage(List.of(), new LossTerms(position.term(), 0, 0));
           var voters = new Configuration(voterNames).withLineage(lineage);
+          var mutations = new ArrayList<>(DataLosses.listEpochChanges(store));
+          // The new cluster begins with version 1 of its membership, which is never saved.
+          mutations.add(new Mutation(Keyspace.INDEX, StateKeys.encodeMembershipKey(), null));
           store.write(
               LogRecords.encodeSnapshot(new Snapshot(position, voters, position.index())),
-              // The new cluster begins with version 1 of its membership, which is never saved.
-              List.of(new Mutation(Keyspace.INDEX, StateKeys.encodeMembershipKey(), null)));
+              mutations);
           store.flush();
           return HistoryCatalog.listLiveInstances(store).length;
         });
