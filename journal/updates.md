@@ -38,6 +38,17 @@ A value that does not map to the type is answered with a rejection, and the wait
 - One task answers 235 concurrent updates a second, or one in 4.3 ms. That is half a commit, so the bound is probably the round trip between the leader and its worker. Sending the queue to the worker would remove it,
   at the costs listed in [queued signals](queued-signals.md).
 
+## The cost when unused
+
+`benchmarks/datapath/run replay` of one recording of the main job, in three rounds with the four builds side by side. It covers a server's data path, and neither HTTP nor the worker.
+
+| Change | CPU time per call before, in µs | After | Allocated bytes per call before | After |
+|---|---|---|---|---|
+| Updates | 41.5, 34.8, 33.4 | 41.7, 34.0, 34.0 | 12,626 | 12,702 |
+| Schedules and new runs | 42.0, 34.8, 35.6 | 42.0, 34.5, 35.3 | 12,722 | 12,745 |
+
+The CPU time is within the noise, and the bytes written are unchanged. Allocation grew by 0.8%, probably for the new fields of the Protobuf messages.
+
 ## Simulation
 
 `STABLE_UPDATE_REPLY`, `SINGLE_UPDATE_DELIVERY` and `WAIT_WAKEUP` found no fault of the server in 700 seeds. They did fail for a wrong checker, which did not count a compensating task as ended.
