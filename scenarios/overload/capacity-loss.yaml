@@ -2,6 +2,8 @@
 # alone exceed the capacity. They must share it: none may wait for two minutes, move or be listed.
 extends: ../base/overload-one-core.yaml
 duration: 170s
+# The checker's reads may be refused for the whole fault.
+cluster: {retention: 4m}
 # Few reads spare the load generator, which keeps every unanswered request.
 workload: {status_reads_per_second: 100}
 faults:
