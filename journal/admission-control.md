@@ -139,14 +139,15 @@ Seed 62031 then passed at `645b8d17`, which differs only in formatting and docum
 With each server's stages logged twice a second, `overload/steps` showed why the step that first exceeds the capacity failed. The region with 60% of the clients had a mean shard-thread delay of 70 to 340 ms,
 while another's was 3 to 25 ms, so the latter went on admitting starts that the former had to apply. The standing delay was 0 in half of the samples whose mean was over 50 ms. Backlogs had [the same defect](backlog-pacing.md#the-signal).
 
-`ClusterDelay` now adds the mean delay of the busiest leading server as a pressure on surges only. The usual rates still follow the standing delay, which ignores pauses. A surge of starts also gets half a second of the bucket instead of three.
+`ClusterDelay` now adds the mean delay of the busiest leading server as a pressure on surges only. The usual rates still follow the standing delay, which ignores pauses. A surge of starts also gets one second of the bucket instead of three.
 [overload-results.md](overload-results.md) compares the two signals on a cluster.
 
 | Attempt | Result |
 |---|---|
 | The mean for reads too | A failed region's reads are a surge on the survivors, and a cold server refused reads at the base load. Reads cost no other server, so they are exempt. |
 | The mean from a stream's first second, and half the growth rate at a saturated CPU | The preload of 100,000 tasks had 22% of them after 38 s, because a cold compiler delays threads whatever is admitted. Both were undone. |
-| A target of 36 ms, with half of the workers' delay | Every p99 was under 1 s, but only 4,200 to 5,000 calls/s completed, against 6,300 to 7,000. That run's host was slower too. The target is 54 ms, with a quarter. |
+| A target of 36 ms, with half of the workers' delay | Every p99 was under 1 s, but only 4,200 to 5,000 calls/s completed, against 6,300 to 7,000. That run's host was slower too. |
+| 54 ms, with a quarter of the workers' delay, and a bucket of half a second | Still only 3,700 to 4,350 calls/s, on saturated cores. A call costs 750 µs at that delay and 430 µs at 150 ms, because batches grow, so capacity needs a queue. The target is now 108 ms. |
 
 **The tail on one core is the workers' collector.** Young collections took 300 to 550 ms every 2 to 3 s, because their one thread shares the core with the server's threads. They took under 200 ms at the base load.
 

@@ -136,7 +136,7 @@ class BacklogPacingTest extends ShardFixture {
   @Test
   void refusesStartsOnlyWhileOverloadKeepsTimersLate() {
     createTimerBacklog();
-    allowance = Allowance.UNLIMITED.withCpuRatio(1).withMeanDelayMillis(150);
+    allowance = Allowance.UNLIMITED.withCpuRatio(1).withMeanDelayMillis(300);
     advanceClock(Duration.ofMinutes(2));
 
     assertThat(super.startTask("refused")).isEqualTo(ResultCode.RESULT_CODE_OVERLOADED);

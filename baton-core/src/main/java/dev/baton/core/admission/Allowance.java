@@ -26,7 +26,7 @@ public final class Allowance {
   static final double SATURATED_CPU_RATIO = 0.85;
 
   /** A mean delay of this much would be a pressure of 1. */
-  private static final double MEAN_DELAY_LIMIT_MILLIS = 450;
+  private static final double MEAN_DELAY_LIMIT_MILLIS = 900;
 
   /** The highest pressure on each class, by its ordinal. */
   private final Pressure[] pressures;

@@ -24,9 +24,9 @@ public final class RateLimiter {
   private static final double MIN_BURST_COUNT = 32;
 
   /** Work above the usual rate gets less of the bucket, because all of it may come due at once. */
-  private static final double SURGE_BURST_SECONDS = 0.5;
+  private static final double SURGE_BURST_SECONDS = 1;
 
-  private static final double MIN_SURGE_BURST_COUNT = 6;
+  private static final double MIN_SURGE_BURST_COUNT = 12;
 
   /** Exceeds the random variation of a shard's usual rate. */
   private static final double SURGE_MULTIPLE = 1.5;

@@ -61,7 +61,7 @@ final class AdmissionControllerTest {
             ServerLoad.newBuilder()
                 .setCpuUsedMillicores(usedMillicores)
                 .setCpuAvailableMillicores(1_000)
-                .setShardThreads(StageDelay.newBuilder().setMeanMillis(150))
+                .setShardThreads(StageDelay.newBuilder().setMeanMillis(300))
                 .build()));
     controller.updateLoad(ServerLoad.getDefaultInstance());
     assertThat(controller.findLimitingCause(nowNanos)).isEmpty();

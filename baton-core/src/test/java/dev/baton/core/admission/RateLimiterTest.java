@@ -60,7 +60,7 @@ final class RateLimiterTest {
   @Test
   void limitsOnlyTheSurgeUnderAMeanDelay() {
     offerWork(USUAL_RATE, 60, BUSY);
-    Allowance delayed = BUSY.withMeanDelayMillis(150);
+    Allowance delayed = BUSY.withMeanDelayMillis(300);
 
     offerWork(USUAL_RATE, 10, delayed);
     assertThat(refusedCount).isZero();
