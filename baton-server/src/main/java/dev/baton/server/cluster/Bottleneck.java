@@ -125,7 +125,7 @@ record Bottleneck(
     long diskMillis = RECENT.applyAsInt(load.getDisk());
     long workerMillis = server.computeWorkerDelayMillis(RECENT);
     long millis = server.computeCallDelayMillis(RECENT);
-    boolean isSaturated = server.getUtilization() >= SATURATED_UTILIZATION;
+    boolean isSaturated = isSaturated(server);
     if (isSaturated || isClusterBusy(server, peers)) {
       // Only the part that the load does not explain. A commit passes each thread twice.
       workerMillis = isSaturated ? 0 : workerMillis;
@@ -159,6 +159,15 @@ record Bottleneck(
             server.computeCallDelayMillis(STANDING) >= MIN_CURRENT_MILLIS,
             kind.isQueue() && millis < SEVERE_MILLIS ? server.getLeaderCount() / 2 : 0,
             computeSuccessorUtilization(millis)));
+  }
+
+  /**
+   * On a machine of 8 cores, the kernel leaves 10 to 18% of them idle while 15 threads wait for
+   * one. See journal/growth.md.
+   */
+  private static boolean isSaturated(ServerState server) {
+    return server.getUtilization()
+        >= (hasQueue(server) ? RELAXED_UTILIZATION : SATURATED_UTILIZATION);
   }
 
   /** Threads saturate before all cores do, and a successor's threads would too. */
