@@ -26,6 +26,7 @@ import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,9 @@ public final class DueTimes {
       new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX));
 
   private static final int FIELD_COUNT = 5;
+
+  /** The library reads SUN as 7, which cannot start a range. */
+  private static final Pattern SUNDAY_RANGE_START = Pattern.compile("(?i)\\bSUN-(?!SUN)");
 
   private record Search(String cron, LocalDateTime after) {}
 
@@ -158,7 +162,9 @@ public final class DueTimes {
   private static LocalDateTime runSearch(Search search) {
     ExecutionTime expression;
     try {
-      expression = ExecutionTime.forCron(PARSER.parse(search.cron()).validate());
+      expression =
+          ExecutionTime.forCron(
+              PARSER.parse(SUNDAY_RANGE_START.matcher(search.cron()).replaceAll("0-")).validate());
     } catch (RuntimeException e) {
       throw new IllegalArgumentException(
           "cron=\"%s\" is invalid: %s".formatted(search.cron(), e.getMessage()), e);

@@ -53,6 +53,9 @@ class DueTimesTest {
           # Either day matches if both are restricted.
           0 9 13 * FRI   | UTC                 | 2027-01-07T00:00:00Z | 01-08T09:00 01-13T09:00 01-15T09:00
           0 0 * * 7      | UTC                 | 2027-01-07T00:00:00Z | 01-10T00:00 01-17T00:00
+          0 9 * * SUN-THU | UTC                | 2027-01-07T00:00:00Z | 01-07T09:00 01-10T09:00 01-11T09:00
+          0 9 * * sun-thu/2,SAT | UTC          | 2027-01-07T10:00:00Z | 01-09T09:00 01-10T09:00 01-12T09:00 01-14T09:00
+          0 9 * * SAT-SUN | UTC                | 2027-01-07T00:00:00Z | 01-09T09:00 01-10T09:00 01-16T09:00
           0 0 31 * *     | UTC                 | 2027-01-31T00:00:00Z | 03-31T00:00 05-31T00:00
           """)
   void computesDueTimes(String cron, String timeZone, Instant after, String expectedTimes) {
