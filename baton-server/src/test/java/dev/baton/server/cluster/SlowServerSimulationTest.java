@@ -176,6 +176,21 @@ class SlowServerSimulationTest {
     assertThat(cluster.getHandoverCount()).isZero();
   }
 
+  @Test
+  void movesNothingForDelayedWorkersOfServerWithQueuesBelowFullUtilization() {
+    PlacementSimulation cluster = startCluster(1, 24, 0.6, 1);
+    cluster.noise = 0;
+    SimulatedServer server = cluster.getServer("b1");
+    server.clientCores = 0.5;
+    server.threadDelayMillis = 100;
+    cluster.runForSeconds(3);
+
+    server.workerDelayMillis = 1_200;
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.getHandoverCount()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0.01, 0.75})
   void movesNothingForJitterAndPauses(double load) {
