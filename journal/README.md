@@ -95,6 +95,7 @@ Each file here records one design decision: the problem, every option with its n
 ## Larger clusters
 
 - [More servers in a region](scale-out.md)
+- [Ten times the load on separate machines](growth.md)
 - [Requests to the server of a task's shard](client-routing.md)
 
 ## Task code
