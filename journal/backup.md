@@ -60,3 +60,26 @@ A task that was saved before the backup began must be found, and every task of t
 The run fails unless such tasks had sent calls in the lost writes. The simulated operator leaves `data_loss` to the command.
 
 **Without the hold** (the restore records no accepted loss), the checker reported 1,084 calls that were applied twice, 65 wrong outcomes, 87 superseded epochs and 27 reads that went back.
+
+## Runs
+
+`backup-restore` on 8 shared cores, once for each version:
+
+| Version | Result |
+|---|---|
+| First | Failed: 2 tasks stayed held (above). |
+| With repeated decisions | No duplicate, and every task completed. **Failed P4 with 4 reads:** before the first transfer, a status showed the backup's epoch, which a provider had seen superseded. The restore now gives each group a new epoch in the store. After an accepted loss that window remains. |
+| With new epochs | Passed. The backup had 598 unfinished tasks, and 545 of them had sent calls in the lost writes. All completed, and none of 46,876 steps was applied twice. 883 tasks that started after the backup were lost. |
+
+`overload/backup`, with 100,000 tasks and 7,500 calls/s on 2 cores a region:
+
+| Run | Result |
+|---|---|
+| First | Invalid: the second backup was due before the first had ended. Calls also fell to a fifth for 2 s as the command started. It shared the two cores of the providers and clients, and now runs with `nice`. |
+| Second | Passed without a stall, with a peak call delay of 461 ms. The call delay's p99 was 204 and 222 ms during the backups, and 178 ms between them. The providers lagged by up to 260 ms. So the first dip probably came from the harness, which one run does not prove. |
+
+The full backup copied 1,224 MiB in 31 s, and the next 1,165 of 2,319 MiB in 30 s. That one ended less than a second before the load did, so the scenario's `duration` has no margin.
+
+By hand, on three server processes: a backup that was killed resumed with 25 of 58 MiB left to copy, and one whose source was killed finished from another server.
+
+Not tested: a store of over 2.3 GiB, `reconcile` with over 600 tasks, a backup during a move, and child tasks under load during the cut, which has only unit tests.
