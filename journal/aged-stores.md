@@ -51,3 +51,18 @@ Single runs of `main-job` at 69a8c350, before the change for live tasks. The sle
 
 A sleeping task therefore costs a server about 550 resident bytes. Its memory is reused, but still not returned before a restart: the heap has to hold the peak anyway, and moving records would
 invalidate the views that the leader retains.
+
+Three single runs at 0c0971cd followed each other on one machine. The tasks of `peak-long-tasks` last 21 minutes on average and are run by the workers, with payloads of 300 bytes instead of 1,000.
+
+| | `main-job`, first 30 s | 2.5 million live and 10 million sleeping | A day's IDs, not in the page cache |
+|---|---|---|---|
+| Steal time | 0 | 0 | **12%** |
+| CPU µs a call; the store's threads | 378; 41 | 365; 36 | 472; 55 |
+| Call delay p50/p99, ms | 70/140 | 66/145 | 90/234 |
+| Peak call delay after a crash, ms | 875 | 875 | 2,767 |
+| Resident MiB: a server; a worker | 3,131; 3,352 | 8,708; 3,590 | 5,144; 3,578 |
+
+The store's threads no longer cost more with sleeping tasks, although smaller payloads explain a part of that. The servers' collector rose from 15 to 34 µs, with more frequent pauses of at most 31 ms.
+`OwnerChangeTest` and `HistoryLoadTest` cover the load of a task before its timer. How many loads came in time was not counted.
+
+**The aged run misses the target of 10%**, by 25% more CPU and a 67% higher p99. Threads that never read the store were about 25 to 40% slower too, so most of that is the [host](partial-archive.md#full-size). It has to be repeated.

@@ -71,3 +71,20 @@ A quarter of the peak on 2 cores a region, with 6 shards that each had a day's I
 | 85 | No archive is complete. The return had no stall, and a peak call delay of 1,162 ms. |
 
 The isolation had no violation, but **missed the scenario's limit of 5 s**: c needed 105% of its two cores, and its handovers caused two stalls of 0.4 s in all, 8 s after the fault.
+
+### Full size
+
+One run of `peak-aged` at 0c0971cd, with a day's IDs (5.4 GB) and a `retention` of 15 s. **It failed**: it had no violation, but 43,237 final statuses were not read in time.
+The host took 12% of the CPU time, and the harness lagged for 14 to 17% of the run. The two runs that followed on that machine had no steal time. This one was the first, and it alone dropped
+the generated files from the page cache every 15 s, so the steal time may be a result of that. The stalls began at the crash, before any copy. So the run neither shows nor refutes the pacing.
+
+| Event | Result |
+|---|---|
+| Crash of c | Five stalls in 40 s, with a peak call delay of 2.8 s |
+| Its return with an empty disk | The first shard applied entries after 41 s and the last after 126 s. **It led its eight shards after 136 s.** Five stalls in 139 s, with a peak of 6.2 s. |
+| Isolation of b, 200 s after the return | No archive was complete, and no checkpoint had been downloaded twice. New leaders within 0.8 s, and one stall to the end of the run, with a peak of 10.9 s. |
+
+The rate of the archive's copy at the peak is unknown. `aged-empty-disk`, `empty-disk`, `replace-server`, `kill-during-snapshot-transfer` and `corrupt-snapshot` passed once each, without a stall.
+
+An independent test erased one server and killed the two others in turn during the copy, twice, and all 284 repeated starts and updates in that time had the right reply.
+On a very slow link it found [an open bug](bugs/T-archive-on-slow-link.md).
