@@ -89,6 +89,30 @@ class ClientCommandsTest {
     assertThat(requests).allMatch(request -> request.startsWith("GET"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"t@9.baton-run, 1", "t, 2"})
+  void reconcileKeepsATaskHeldWhoseLaterRunHasMadeCalls(String recordedId, int recordCount)
+      throws IOException {
+    String line = "{'task_id':'%s','step_name':'charge','outcome':'succeeded'}\n";
+    Files.writeString(
+        directory.resolve("applied"),
+        line.formatted(recordedId).replace('\'', '"').repeat(recordCount));
+    for (int index = 0; index < 2; index++) {
+      addReply(200, "{'tasks':[{'id':'t'}]}");
+      addReply(200, "{'effects':[]}");
+    }
+    addReply(
+        200, "{'steps':[{'name':'charge','effect_key':'k','result':{'outcome':'succeeded'}}]}");
+    // Enough for a release and another round.
+    List.of("{}", "{}", "{}").forEach(body -> addReply(200, body));
+
+    Result result =
+        runClient("cluster reconcile --applied DIR/applied --reason r --yes --idle-timeout 0s");
+
+    assertThat(requests).allMatch(request -> request.startsWith("GET"));
+    assertThat(result.exitCode()).isEqualTo(6);
+  }
+
   @Test
   void backupWaitsForASourceThatRefusesReads() {
     String sources = "{'shards':[{'nodes':['a1','b1'],'delivery_count':0}]}";

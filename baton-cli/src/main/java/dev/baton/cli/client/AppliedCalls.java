@@ -5,9 +5,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.EffectKeys;
+import dev.baton.protocol.RunIds;
 import dev.baton.protocol.TaskHash;
 import dev.baton.protocol.json.JsonCodec;
 import java.io.BufferedReader;
@@ -44,6 +48,11 @@ final class AppliedCalls {
     boolean matchesStep(String stepKey, String name, boolean isChild) {
       return effectKey.equals(stepKey)
           || (stepName.equals(name) && (effectKey.isEmpty() || isChild));
+    }
+
+    /** Returns a record that only its key can match, and that otherwise keeps its task held. */
+    Call withoutStepName() {
+      return new Call(lineNumber, effectKey, RunIds.parseTaskId(taskId), "", resolution);
     }
 
     String getOutcome() {
@@ -116,7 +125,16 @@ final class AppliedCalls {
   }
 
   List<Call> listOwnCalls(String taskId) {
-    return filterCalls(taskId, call -> call.mayBelongTo(taskId));
+    List<Call> calls = filterCalls(taskId, call -> call.mayBelongTo(taskId));
+    // Records with one step name can be of several runs, and one step must not settle them all.
+    Multiset<String> names = HashMultiset.create(Lists.transform(calls, Call::stepName));
+    return calls.stream()
+        .map(
+            call ->
+                call.effectKey().isEmpty() && names.count(call.stepName()) > 1
+                    ? call.withoutStepName()
+                    : call)
+        .toList();
   }
 
   List<Call> listDescendantCalls(String taskId) {
@@ -147,7 +165,8 @@ final class AppliedCalls {
               json.path("step_name").asText(""),
               json.<ObjectNode>deepCopy().retain("outcome", "status_code", "body"));
       checkCall(call);
-      return call;
+      // Another run of the restored task has the same step names.
+      return call.taskId().endsWith(RunIds.SUFFIX) ? call.withoutStepName() : call;
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "%s, line %d: %s".formatted(file, lineNumber, e.getMessage()), e);
