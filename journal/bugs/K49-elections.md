@@ -14,3 +14,8 @@
   A shard with large entries also has [its own connection](../commit-batching.md#the-rule).
 - **Left:** the first two pauses of each server still move its shards, and so does every pause over 1.2 s.
 - **Test:** `ReplicationTest.stopsReplacingLeadersThatPauseRepeatedly`, which was expected to fail. It models the pauses, not the replies. The endless elections were not reproduced, so only that test shows the gain.
+
+## With the detection of paused processes
+
+A silent server now gets 1.2 s from its first pause on, [while its kernel acknowledges packets](K48.md#the-cause-of-the-elections). The benchmark with `--shapes 28x2000000` on two cores of its own had 6 reports of silence and 26 elections before,
+and none in two runs after. Other changes lie between the two builds. On two cores that other jobs had saturated, the counts were 158 and 57, and the second run did not end within 120 s: pauses of over 1.2 s still move shards, as P6 assumes.

@@ -1,4 +1,4 @@
-# K54: stalls that were observed once or twice (open)
+# K54: stalls that were observed once or twice
 
 **Found by** the promise auditor and by long runs. Their logs were not kept, so each observation was tried again on a machine with 32 cores.
 
@@ -44,3 +44,8 @@ The second cause is a true listing after a fault, and remains. The stalled-machi
 
 **Tests.** `FormerLeaderCallsTest.keepsTheCallsOfAFormerLeaderPendingIfItsPauseEndsRightAfterTheElection` was an expected failure. `listsAFailedLeadersCallBeforeAnImmediateHandover` became
 `expiresAFailedLeadersPermitBeforeAnImmediateHandover`, which checks the successor's resend, and one test of `OperatorDecisionTest` waits a second longer for the listing. The stall every 600 s has no test.
+
+## Stalls and listings on overloaded machines
+
+Both were [reproduced](../admission-control.md#running-tasks-that-exceed-the-capacity) by withholding CPU from every region: a call waited 115 s, and 42 effects were listed. They followed handovers between equally overloaded servers.
+With those ended, and without [elections for short pauses](K48.md#the-cause-of-the-elections), two runs had no listing and no delay over 8.7 s. The stall every 600 s was never reproduced.
