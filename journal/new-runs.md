@@ -26,3 +26,5 @@ That duration equals two commits for each run. Sharing the queue between runs wo
 - An event stream covers one run, because its event IDs are that history's sequences. `baton task events --follow` polls by ID, and at first mixed the events of two runs.
   It now reads the run number after each poll, and `ClientCommandsTest.followContinuesAfterTheLastEvent` expects those requests.
 - A loop that never waits creates runs at the rate of commits, and each is retained like a task.
+- After a restore, `cluster reconcile` reads only the current run. In a test it released a looping task whose later runs had made calls, and 25 effects were repeated. Such a task now [stays held](../docs/backup.md) and is settled by hand.
+  Instances come from a counter of the shard, so a repeated run can get other effect keys than the lost one.
