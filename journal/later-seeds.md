@@ -1,7 +1,7 @@
 # What the seeds beyond 50,000 found
 
 **Problem.** Only 60,000 seeds had run on the [lineage rule](lineage.md), and seed 50806 failed. The search went on from 30,000, on whichever core was current.
-Twelve more seeds failed up to 650,000, all of them after a loss of most disks. None concerns a cluster that has only had crashes, partitions and pauses.
+Fourteen more seeds failed up to 950,000, with a gap of up to 30,000 seeds. The thirteen that were traced all follow a loss of most disks. **No single core has passed a million.**
 A seed's run changes with the core, so these numbers identify the findings, and are no regression tests.
 
 ## Defects of the core
@@ -29,4 +29,7 @@ The author of these changes also narrowed the two checks.
 ## Open
 
 479930 fails `LeaderCompleteness`, and 577997 `ElectionSafety`. In both, a move was pending at the loss, and a replica with the other side's voters won an election just after the recovery.
-That looks like the [known limit](lineage.md#limits) of copies from both sides of a move. Neither was examined further, and no check was changed for them.
+Their votes show the [known limit](lineage.md#limits) of copies from both sides of a move: the quorums were a, c and b, d in the first, and a, b, d and c, e, f in the second.
+
+725566 fails `SurvivingEntries` after a restore with confirmed disks. Probably one backup is of a disk that had just lost data, so that the simulated operator's confirmation was false.
+950069 fails `MoveLiveness`, and was not examined. No check was changed for these four.

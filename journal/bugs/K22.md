@@ -42,6 +42,6 @@ The steal time of the first run favors the fix.
 
 ## Open
 
-A shard still commits nothing after a second failure until its other voter has received the whole backlog, which at full load takes a minute or more from the restart.
+A shard still commits nothing after a second failure until its other voter has received the whole backlog, which at full load takes about 11 s from the restart. [The return's measurements](../return-time.md#a-second-failure) have the rest.
 `BacklogTest.commitsAfterSecondFailureWithoutWaitingForTheWholeBacklog` is expected to fail. Raft acknowledges only a complete prefix, so that voter would have to give up its
 state and join as a [witness](../witness.md), which leaves one region with the whole load.
