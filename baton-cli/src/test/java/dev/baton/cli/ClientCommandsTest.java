@@ -93,10 +93,9 @@ class ClientCommandsTest {
   @CsvSource({"t@9.baton-run, 1", "t, 2"})
   void reconcileKeepsATaskHeldWhoseLaterRunHasMadeCalls(String recordedId, int recordCount)
       throws IOException {
-    String line = "{'task_id':'%s','step_name':'charge','outcome':'succeeded'}\n";
-    Files.writeString(
-        directory.resolve("applied"),
-        line.formatted(recordedId).replace('\'', '"').repeat(recordCount));
+    String line =
+        "{'task_id':'%s','step_name':'charge','outcome':'succeeded'}\n".formatted(recordedId);
+    Files.writeString(directory.resolve("applied"), line.replace('\'', '"').repeat(recordCount));
     for (int index = 0; index < 2; index++) {
       addReply(200, "{'tasks':[{'id':'t'}]}");
       addReply(200, "{'effects':[]}");
