@@ -30,6 +30,7 @@ Each file here records one design decision: the problem, every option with its n
 - [Membership and replica moves](membership.md)
 - [A slow follower](slow-follower.md)
 - [What the journal assumes about SOFAJRaft and RocksDB](library-assumptions.md)
+- [What the seeds beyond 50,000 found](later-seeds.md)
 
 ## A region's loss and return
 
@@ -45,6 +46,7 @@ Each file here records one design decision: the problem, every option with its n
 - [Catching up from the log at peak](log-catch-up.md)
 - [Where a return and a takeover spend their time](return-time.md)
 - [A region's return](region-return.md)
+- [Loading tasks before the election, or on demand](takeover-preloading.md)
 
 ## Overload and slow servers
 
@@ -59,6 +61,7 @@ Each file here records one design decision: the problem, every option with its n
 - [Cluster-wide rate limits](cluster-rate-limits.md)
 - [Consuming queued signals together](queued-signals.md)
 - [Tasks that crash or stall their worker](crashing-tasks.md)
+- [Results of the overload scenarios](overload-results.md)
 
 ## The cost of a call
 
@@ -81,6 +84,9 @@ Each file here records one design decision: the problem, every option with its n
 - [Event loops that stopped polling their sockets](epoll-stall.md)
 - [When a sleep starts](sleep-start.md)
 - [The CPU time of a start](start-up.md)
+- [Why a call does not cost 250 µs](cpu-per-call.md)
+- [Threads that run at fixed phases of the tick](tick-phases.md)
+- [The collector's pauses, and a server's resident memory](collector-pauses.md)
 
 ## Stored data
 
@@ -91,12 +97,15 @@ Each file here records one design decision: the problem, every option with its n
 - [Disk use with a short retention](disk-use.md)
 - [Running tasks before the index has arrived](partial-index.md)
 - [A reply over the payload limit](large-replies.md)
+- [Running tasks before the archive has arrived](partial-archive.md)
+- [Old stores and millions of waiting tasks](aged-stores.md)
+- [Backup and restore](backup.md)
 
 ## Larger clusters
 
 - [More servers in a region](scale-out.md)
-- [Ten times the load on separate machines](growth.md)
 - [Requests to the server of a task's shard](client-routing.md)
+- [Ten times the load on separate machines](growth.md)
 
 ## Task code
 
@@ -109,6 +118,10 @@ Each file here records one design decision: the problem, every option with its n
 - [Suspended tasks that continue by themselves](suspended-tasks.md)
 - [A signal wait that lost `awaitAny`](lost-signal-waits.md)
 - [Exception messages in reasons and logs](exception-messages.md)
+- [Child tasks and the path between shards](child-tasks.md)
+- [Updates](updates.md)
+- [Schedules](schedules.md)
+- [Continuing as a new run](new-runs.md)
 
 ## Clients and operators
 
@@ -139,3 +152,5 @@ Each file here records one design decision: the problem, every option with its n
 - [Independent check of 0.2.0: upgrade, lineage and changed tests](upgrade-and-lineage-check.md)
 - [Tests of 0.1.0 that the port and the safe defaults replaced](port-tests.md)
 - [Contradictions between the documents](document-contradictions.md)
+- [The small fault scenarios on baton-raft](small-scenarios.md)
+- [Independent check of child tasks, updates, schedules and backups](composition-audit.md)

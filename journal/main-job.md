@@ -128,3 +128,33 @@ The first two followed from the stall: a worker whose session ends drops its tas
   the longest wait for the host, so these runs do not separate the region from the machine.
 - **The return stalled tasks in every run**. Its first stall ended 17 to 29 s after the restart.
 - At `757493e`, the order of the runs by CPU per call is their order by the wait for the host.
+
+## Where the time goes with composition and the partial archive
+
+Commit `940ad883`, seeds 63101 to 63103, on a quiet host (the virtual CPUs waited 4 to 19 s). All three passed. They did not alternate with another commit.
+Triples are the seconds after the fault or restart at which half, 90% and all of the shards had finished.
+
+| | Region a crashes | b | c | Limit |
+|---|---|---|---|---|
+| Crash: new leaders | 0.42/0.43/0.43 | 0.44/0.47/0.47 | 0.41/0.42/0.42 | 0.3 s and a round trip |
+| Crash: peak call delay, s | 1.09 | 1.05 | 0.90 | 0.5 |
+| Return: counts for the quorum | 7.1/10.9/16.0 | 6.2/9.3/9.4 | 7.0/10.9/11.1 | |
+| Return: backlog applied | 14.1/18.4/18.5 | 13.8/17.3/17.6 | 14.7/17.9/18.8 | 5 |
+| Return: leads | 23.6/27.1/27.1 | 21.4/24.9/24.9 | 21.0/24.2/24.2 | |
+| Return: peak call delay, s | 1.01 | 1.64 | 1.08 | 0.16 |
+| Isolation: new leaders | 0.50/0.53/0.53 | 0.40/0.40/0.40 | 0.40/0.41/0.41 | |
+| Busy/idle/disk wait, %: three regions | 45/54/1 | 43/56/1 | 46/48/6 | |
+| Two regions | 71/28/1 | 68/32/1 | 67/32/1 | |
+| Return | 72/27/1 | 78/18/4 | 72/26/2 | |
+| Refusals | 674 | 55 | 0 | |
+
+| µs a call, median run | Shard | Worker | Worker's collector | HTTP and sessions | Raft | Gateway | Store | Collector | Compilers |
+|---|---|---|---|---|---|---|---|---|---|
+| Three regions | 103 | 64 | 11 | 73 | 44 | 41 | 42 | 15 | 3 |
+| Two regions | 79 | 80 | 41 | 62 | 27 | 36 | 37 | 13 | 4 |
+| Return | 130 | 96 | 30 | 77 | 46 | 41 | 67 | 15 | 71 |
+
+- The shards elect together, so a takeover has no tail. Over half of its delay follows the election.
+- Each run logged a slow sync of the log 13 to 18 s after the restart, while the returned server writes its backlog to the disk that all regions share. The third run's stall was at that second. Pacing the deletion of segments has not removed it.
+- The third run waited for the disk before any fault, and its p99 was 395 ms then. The cause was not examined.
+- CPU per call is 392 to 405 µs, against 393 and 429 before child tasks, updates, schedules and tracing.
