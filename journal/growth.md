@@ -151,3 +151,8 @@ In run 8, the added server had four complete replicas after 17 s, and all nine a
 ## Not tried
 
 Lower scheduling priority for the HTTP, compiler and compaction threads, so that a saturated server delays reads instead of calls.
+
+## Why the survivors saturate
+
+**Question.** Eight survivors have 640 µs of CPU for each call, and a call costs about 380 on two regions. Three servers pass at the same load for each, and twelve do not, so twelve is the smallest size known to show it.
+Where does the rest go in the minute after a fault: uneven leaders, forwarding, workers' loads, retries, status queries, handovers, the collectors or the machines' network? Which of these depend on the number of servers?

@@ -3,7 +3,6 @@
 # Payloads and the log are shrunk to fit 8 GiB of disk for each server.
 extends: ../main-job.yaml
 cluster:
-  client_failover: sdk_with_retry_budget
   server_config: {snapshot_interval_bytes: 402653184}
   worker_java_options: [-Xmx6g]
 workload: {request_bytes: 300}
@@ -13,3 +12,5 @@ providers:
   - {name: card, call_share: 0.15, reply_bytes: 300}
   - {name: email, call_share: 0.10, reply_bytes: 300, deduplicates: false}
 faults: []
+# The growth target: no stall but one of at most 2 s at a fault.
+expect: {max_takeover: 2s, max_heal_takeover: 0s, max_stalls: 1, max_call_delay_p99: 250ms}

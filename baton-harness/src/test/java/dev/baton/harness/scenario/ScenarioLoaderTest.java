@@ -3,6 +3,7 @@ package dev.baton.harness.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import dev.baton.harness.fault.ScheduledFault;
 import dev.baton.harness.workload.ProviderSettings;
@@ -24,8 +25,9 @@ class ScenarioLoaderTest {
   @TempDir private Path directory;
 
   static Stream<Path> listScenarioFiles() throws IOException {
-    return Stream.concat(
+    return Streams.concat(
             MoreFiles.listFiles(SCENARIOS).stream(),
+            MoreFiles.listFiles(SCENARIOS.resolve("machines")).stream(),
             MoreFiles.listFiles(SCENARIOS.resolve("slow")).stream())
         .filter(Files::isRegularFile);
   }
