@@ -2,6 +2,7 @@ package dev.baton.server.cluster;
 
 import static dev.baton.server.cluster.ServerState.RECENT;
 import static dev.baton.server.cluster.ServerState.STANDING;
+import static java.util.stream.Collectors.toMap;
 
 import dev.baton.protocol.ServerLoad;
 import java.util.Comparator;
@@ -99,15 +100,17 @@ record Bottleneck(
     return delaysMillis.length == 0 ? 0 : delaysMillis[delaysMillis.length / 2];
   }
 
-  /** One peer with a fast path proves that a provider is not slow for everybody. */
+  /**
+   * A provider is not slow for everybody if a whole other region has a fast path to it. One fast
+   * peer proves nothing: its sampled connection may only have been idle.
+   */
   static Optional<Bottleneck> findSlowPath(ServerState server, List<ServerState> peers) {
     for (Map.Entry<String, Integer> path :
         server.getLoad().getProviderRoundTripMillisMap().entrySet()) {
       int millis = path.getValue();
       if (millis > MAX_USUAL_PATH_MILLIS
-          && peers.stream()
-              .map(peer -> peer.getLoad().getProviderRoundTripMillisMap().get(path.getKey()))
-              .anyMatch(peerMillis -> peerMillis != null && isExcessive(millis, peerMillis))) {
+          && computeMaxRoundTripsByRegion(peers, path.getKey()).values().stream()
+              .anyMatch(regionMillis -> isExcessive(millis, regionMillis))) {
         String cause = "its round trip to provider %s takes %d ms".formatted(path.getKey(), millis);
         return Optional.of(
             new Bottleneck(
@@ -115,6 +118,18 @@ record Bottleneck(
       }
     }
     return Optional.empty();
+  }
+
+  /** Omits the regions in which no server has a current measurement. */
+  private static Map<String, Integer> computeMaxRoundTripsByRegion(
+      List<ServerState> servers, String providerName) {
+    return servers.stream()
+        .filter(server -> server.getLoad().containsProviderRoundTripMillis(providerName))
+        .collect(
+            toMap(
+                ServerState::region,
+                server -> server.getLoad().getProviderRoundTripMillisOrThrow(providerName),
+                Math::max));
   }
 
   private static Optional<Bottleneck> findDelay(ServerState server, List<ServerState> peers) {

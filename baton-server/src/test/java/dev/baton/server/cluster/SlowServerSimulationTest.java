@@ -3,6 +3,8 @@ package dev.baton.server.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -251,6 +253,38 @@ class SlowServerSimulationTest {
     }
 
     assertThat(cluster.getHandoverCount()).isZero();
+  }
+
+  /** Only a server whose sampled connection is retransmitting measures the provider's delay. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 0.7})
+  void movesNothingForSlowProviderThatSomeServersOfEveryRegionMeasure(double slowFraction) {
+    PlacementSimulation cluster = startCluster(12, 360, 0.7, 1);
+    var random = new Random(1);
+
+    for (int second = 0; second < 5; second++) {
+      for (SimulatedServer server : cluster.listServers()) {
+        server.providerPathMillis =
+            random.nextDouble() < slowFraction ? random.nextInt(520, 930) : 20;
+      }
+      cluster.runForSeconds(1);
+    }
+
+    assertThat(cluster.getHandoverCount()).isZero();
+  }
+
+  @Test
+  void evacuatesRegionWithSlowProviderPathAlthoughServerOfAnotherRegionHasOneToo() {
+    PlacementSimulation cluster = startCluster(4, 96, 0.5, 1);
+    List<SimulatedServer> slowServers =
+        cluster.listServers().stream()
+            .filter(server -> server.name.startsWith("a") || server.name.equals("b1"))
+            .toList();
+
+    slowServers.forEach(server -> server.providerPathMillis = 2_000);
+    cluster.runForSeconds(5);
+
+    assertThat(slowServers).allMatch(server -> cluster.listShards(server.name).isEmpty());
   }
 
   @Test
