@@ -133,6 +133,21 @@ class AotCacheTest {
         .isEqualTo(availableKibibytes > 5_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"task", "schedule", "effect", "provider", "cluster"})
+  void runsClientCommandWithClassArchiveAndWithoutOptimizingCompiler(String command)
+      throws Exception {
+    assertThat(runCommand(command + " list"))
+        .contains(command + ".jsa", "TieredStopAtLevel=1")
+        .doesNotContain("TieredStopAtLevel=4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup --output=x", "verify-backup --from=x", "restore --from=x"})
+  void runsBackupCommandWithOptimizingCompiler(String arguments) throws Exception {
+    assertThat(runCommand("cluster " + arguments)).containsPattern("AtLevel=1 .*AtLevel=4");
+  }
+
   @Test
   void verifiesClassArchiveOnceAndDeletesItAfterDamage() throws Exception {
     writeFile("lib/task.jsa", "intact");

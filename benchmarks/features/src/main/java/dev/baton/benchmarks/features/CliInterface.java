@@ -120,7 +120,7 @@ final class CliInterface
             stepCount);
   }
 
-  private String runCommand(String input, String... arguments) throws Exception {
+  String runCommand(String input, String... arguments) throws Exception {
     var builder = new ProcessBuilder(cluster.createCommand(arguments));
     builder.environment().putAll(cluster.createClientEnvironment("operator"));
     Process process = builder.start();

@@ -30,6 +30,7 @@ public final class FeatureBenchmark implements Callable<Void> {
     UPDATES,
     SCHEDULES,
     WAITS,
+    BACKUP,
     FINISHED,
     LIVE
   }
@@ -82,6 +83,9 @@ public final class FeatureBenchmark implements Callable<Void> {
   @Option(names = "--waits", split = ",", description = "waits: the numbers of waiting clients.")
   private List<Integer> waitCounts = List.of(100, 10_000);
 
+  @Option(names = "--backup-tasks", split = ",", description = "backup: finished task counts.")
+  private List<Integer> backupTaskCounts = List.of(100, 20_000);
+
   @Option(names = "--finished-tasks", split = ",", description = "finished: task counts.")
   private List<Integer> finishedTaskCounts = List.of(10_000, 100_000);
 
@@ -110,7 +114,7 @@ public final class FeatureBenchmark implements Callable<Void> {
   @Override
   public Void call() throws Exception {
     // The groups that vary the number of stored tasks each need an empty cluster.
-    Set<Group> isolatedGroups = EnumSet.of(Group.WAITS, Group.FINISHED, Group.LIVE);
+    Set<Group> isolatedGroups = EnumSet.of(Group.WAITS, Group.BACKUP, Group.FINISHED, Group.LIVE);
     Set<Group> selectedGroups = EnumSet.copyOf(groups);
     runOnNewCluster(Sets.difference(selectedGroups, isolatedGroups));
     for (Group group : Sets.intersection(selectedGroups, isolatedGroups)) {
@@ -168,6 +172,7 @@ public final class FeatureBenchmark implements Callable<Void> {
           new WaitBenchmark(environment, clients).measureCounts(waitCounts);
         }
       }
+      case BACKUP -> new BackupBenchmark(environment).measureCounts(backupTaskCounts);
       case FINISHED ->
           new TaskCountBenchmark(environment, TaskCountBenchmark.Population.FINISHED, repeatCount)
               .measureCounts(finishedTaskCounts);
