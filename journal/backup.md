@@ -49,10 +49,10 @@ Holding timeouts until the release was rejected. The lost writes may have timed 
 `release-all` and a bulk resend are short, but they rest on the operator's word that no provider has a later call of the task. An effect key contains its task's slot, so a file of the providers' records can prove that for each task.
 `reconcile` releases a task only when all its records are completed steps. That needs no quiet moment, and holds on any path that the task takes.
 
-- A child that starts again has other keys, and is held only if its parent is. So its records name it, and keep its ancestors held until it exists.
+- A record that names a child keeps its ancestors held until it exists. Records with only keys [made children repeat their calls](bugs/T-reconcile-child.md), so a release can exclude later children.
 - **The first run of the scenario left 2 of 599 tasks held.** An operator had saved `not_applied` after the backup. That decision was lost, and no provider has a record of it. The command rightly sent nothing, and the file can now repeat such decisions.
 - **An audit made 25 calls repeat.** Its records named later runs as `ID@N.baton-run`, so they belonged to no task, and the restored run was released. Such a record now belongs to its task and matches only by its key, as do several records with one step name and no key.
-  `ClientCommandsTest.reconcileKeepsATaskHeldWhoseLaterRunHasMadeCalls` failed first. The command cannot release a task with several runs.
+  `ClientCommandsTest.reconcileKeepsATaskHeldWhoseLaterRunHasMadeCalls` failed first.
 - A restored task sleeps again where the lost writes had slept, so the last tasks are reconciled about as late as they had run.
 - Not built: holding new tasks too. It would stop a repeated start of a lost task, and with it all new business until the reconciliation.
 

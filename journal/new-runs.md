@@ -9,7 +9,7 @@
 | A new ID, with forwarding from the old one | Every request follows a chain across shards |
 | **The new run keeps the ID, and the earlier one is archived as `ID@INSTANCE.baton-run`** | One command. The earlier run is an ordinary completed task, so its retention, listing, export and erasure need no new code |
 
-That ID has the hash slot of `ID`, so both stay in one shard. Each run has its own instance, and therefore its own effect keys. A hold after a data loss is decided by the first instance, or a new run would escape it.
+That ID has the hash slot of `ID`, so both stay in one shard. Each run has its own identity, and therefore its own effect keys. A hold after a data loss is decided by the first instance, or a new run would escape it.
 
 ## Signals and updates
 
@@ -26,5 +26,5 @@ That duration equals two commits for each run. Sharing the queue between runs wo
 - An event stream covers one run, because its event IDs are that history's sequences. `baton task events --follow` polls by ID, and at first mixed the events of two runs.
   It now reads the run number after each poll, and `ClientCommandsTest.followContinuesAfterTheLastEvent` expects those requests.
 - A loop that never waits creates runs at the rate of commits, and each is retained like a task.
-- After a restore, `cluster reconcile` reads only the current run. In a test it released a looping task whose later runs had made calls, and 25 effects were repeated. Such a task now [stays held](../docs/backup.md) and is settled by hand.
-  Instances come from a counter of the shard, so a repeated run can get other effect keys than the lost one.
+- After a restore, `cluster reconcile` at first read only the current run. In a test it released a looping task whose later runs had made calls, and 25 effects were repeated. Instances come from a counter of the shard, so a repeated run also had other effect keys than the lost one.
+  A later run now [derives its identity](bugs/T-reconcile-child.md) from its predecessor's, and the command looks up the keys of earlier runs.

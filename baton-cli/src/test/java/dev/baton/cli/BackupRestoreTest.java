@@ -135,6 +135,68 @@ class BackupRestoreTest {
   }
 
   @Test
+  void reconcilesChildrenAndLaterRunsFromKeysAlone() throws Exception {
+    List<String> aheadIds = List.of("ahead", "x".repeat(200), "loop");
+    List<String> taskIds = Stream.concat(aheadIds.stream(), Stream.of("behind")).toList();
+    for (String taskId : taskIds) {
+      client.startTask(taskId, "loop", taskId.equals("loop") ? 3 : 1);
+    }
+    await().atMost(TIMEOUT).until(() -> calls.size() == taskIds.size());
+    runClient("backup", "cluster backup --output DIR/backups --json").parseJson();
+    for (String taskId : aheadIds) {
+      signalEachRun(taskId);
+      client.awaitResult(taskId, Integer.class, TIMEOUT);
+    }
+    stopProcesses();
+    configureCluster("new", NODE_NAMES);
+    FileOperations.deleteDirectory(directory.resolve("data"));
+    restoreNodes(NODE_NAMES);
+    startProcesses(NODE_NAMES);
+    int lostCallCount = calls.size();
+    Files.write(
+        directory.resolve("applied.jsonl"),
+        calls.stream()
+            .map(
+                call ->
+                    "{\"effect_key\": \"%s\", \"outcome\": \"succeeded\", \"body\": 1}"
+                        .formatted(call.effectKey()))
+            .toList());
+
+    // No record shows that the parents which this releases have started a child.
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> MAPPER.readTree(runReconcile("0s").output()).findValuesAsText("task_id"),
+            List.of("loop")::equals);
+    for (String taskId : taskIds) {
+      signalEachRun(taskId);
+    }
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              assertThat(runReconcile("2s").exitCode()).isIn(0, 6);
+              return runClient("operator", "task list --state running --json")
+                  .parseJson()
+                  .path("tasks")
+                  .isEmpty();
+            });
+
+    for (String taskId : taskIds) {
+      assertThat(client.awaitResult(taskId, Integer.class, TIMEOUT)).isEqualTo(1);
+    }
+    assertThat(calls.subList(lostCallCount, calls.size()))
+        .singleElement()
+        .matches(call -> call.taskId().startsWith("behind.leg."));
+  }
+
+  private void signalEachRun(String taskId) throws InterruptedException {
+    for (int remainingCount = taskId.equals("loop") ? 3 : 1; remainingCount > 0; remainingCount--) {
+      client.signalTask(taskId, "go-" + remainingCount, 1);
+    }
+  }
+
+  @Test
   void restoresOntoTheSameServersAndRefusesTheirOldDisks() throws Exception {
     runClient("operator", "provider pause card --reason test");
     client.startTask("unsent", "leg", 1);
@@ -204,6 +266,9 @@ class BackupRestoreTest {
       client.startTask("large-" + index, "store", "x".repeat(200_000));
     }
     assertThat(runClient("viewer", "cluster backup --output DIR/backups").exitCode()).isEqualTo(5);
+    Files.createFile(directory.resolve("file"));
+    assertThat(runClient("backup", "cluster backup --output DIR/file").errors())
+        .contains("file: not a directory");
     String backup = "cluster backup --output DIR/backups --json --keep 2";
     long firstBytes = runClient("backup", backup).parseJson().path("copied_bytes").asLong();
     // As after an interruption, the files are there without their manifest.
@@ -264,6 +329,13 @@ class BackupRestoreTest {
     total += context.runChildTask("leg", ChildTask.of("leg", amount, Integer.class));
     total += writeLedger(context);
     return total + context.runEffect("capture", createCall(context, "capture"));
+  }
+
+  private Integer runLoop(TaskContext context, Integer remainingCount) {
+    context.runEffect("hold", createCall(context, "hold"));
+    context.awaitSignal("go-" + remainingCount, Integer.class, null);
+    int result = context.runChildTask("leg", ChildTask.of("leg", 1, Integer.class));
+    return remainingCount == 1 ? result : context.<Integer>continueAsNewRun(remainingCount - 1);
   }
 
   private Integer writeLedger(TaskContext context) {
@@ -353,6 +425,7 @@ class BackupRestoreTest {
     worker =
         BatonWorker.builder(createEndpoint("worker"), "a")
             .registerTaskType("trip", 1, Integer.class, this::bookTrip)
+            .registerTaskType("loop", 1, Integer.class, this::runLoop)
             .registerTaskType(
                 "leg",
                 1,

@@ -240,7 +240,7 @@ class ChildDataLossTest {
                   .setKind(STEP_KIND_CHILD)
                   .setTargetTaskId(
                       TaskMessageRules.deriveChildId(
-                          task.describeSender(), "step-" + (childIndex + rotation) % CHILD_COUNT));
+                          task.buildIdentity(), "step-" + (childIndex + rotation) % CHILD_COUNT));
           if (stepCount == 0) {
             step.setChild(SPECIFICATION);
           } else {

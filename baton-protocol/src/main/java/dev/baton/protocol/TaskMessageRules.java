@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules for child steps and sent signals that servers, plans and task code share. */
 public final class TaskMessageRules {
+  /** Begins the ID of a child that does not contain its parent's. */
+  public static final String SHORT_CHILD_ID_PREFIX = "child.";
+
   private static final int MAX_READABLE_ID_LENGTH = 200;
 
   /** The characters of a key that follow the parent's hash slot, which are 65 bits of a hash. */
@@ -19,29 +22,13 @@ public final class TaskMessageRules {
 
   private TaskMessageRules() {}
 
-  /**
-   * What distinguishes a task from others that have had its ID. For a child that is nothing, so one
-   * that is started again after a data loss finds its own children, and repeats no signal.
-   */
-  public record Sender(String taskId, long instance, long startedAtMillis) {
-    public static Sender of(String taskId, boolean isChild, long instance, long startedAtMillis) {
-      return isChild ? new Sender(taskId, 0, 0) : new Sender(taskId, instance, startedAtMillis);
-    }
-
-    /** It depends on the step's name, because lost writes can change the step's index. */
-    public String deriveKey(String stepName) {
-      return EffectKeys.deriveLocalKey(
-          taskId, instance, startedAtMillis, StepDefinition.newBuilder().setName(stepName).build());
-    }
-  }
-
   /** Returns {@code PARENT.STEP.HASH}, or {@code child.HASH} if that would be long. */
-  public static String deriveChildId(Sender parent, String stepName) {
-    String key = parent.deriveKey(stepName);
+  public static String deriveChildId(RunIdentity parent, String stepName) {
+    String key = parent.deriveMessageKey(stepName);
     String prefix = parent.taskId() + "." + stepName;
     return Utf8.encodedLength(prefix) <= MAX_READABLE_ID_LENGTH
         ? prefix + "." + key.substring(KEY_SUFFIX_OFFSET)
-        : "child." + key;
+        : SHORT_CHILD_ID_PREFIX + key;
   }
 
   /** Returns why a task with {@code ancestorCount} ancestors cannot run {@code step}, or null. */

@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.EffectKeys;
 import dev.baton.protocol.RunIds;
 import dev.baton.protocol.TaskHash;
+import dev.baton.protocol.TaskMessageRules;
 import dev.baton.protocol.json.JsonCodec;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -42,8 +43,8 @@ final class AppliedCalls {
   record Call(
       long lineNumber, String effectKey, String taskId, String stepName, ObjectNode resolution) {
     /**
-     * A child that has started again has other keys. For any other task, another key can be that of
-     * a later run with the same step names.
+     * The local steps of a child that has started again have other keys. For any other task,
+     * another key can be that of a later run with the same step names.
      */
     boolean matchesStep(String stepKey, String name, boolean isChild) {
       return effectKey.equals(stepKey)
@@ -64,6 +65,11 @@ final class AppliedCalls {
       return taskId.isEmpty() || taskId.equals(candidateId);
     }
 
+    /** Returns whether it can be a child's record that does not name the child's ancestors. */
+    boolean hasUnknownAncestors() {
+      return taskId.isEmpty() || taskId.startsWith(TaskMessageRules.SHORT_CHILD_ID_PREFIX);
+    }
+
     /** Returns the slots of its task and, for a child {@code PARENT.STEP.HASH}, the ancestors. */
     Set<Integer> listSlots() {
       if (taskId.isEmpty()) {
@@ -81,6 +87,7 @@ final class AppliedCalls {
   private final Set<Integer> loadedSlots = new HashSet<>();
   private final ListMultimap<Integer, Call> callsBySlot = ArrayListMultimap.create();
   private long totalCount = -1;
+  private boolean hasUnknownAncestors;
 
   AppliedCalls(Path file) throws IOException {
     checkArgument(
@@ -107,6 +114,7 @@ final class AppliedCalls {
         if (!line.isBlank()) {
           Call call = parseCall(lineNumber, line);
           totalCount++;
+          hasUnknownAncestors |= call.hasUnknownAncestors();
           call.listSlots().stream()
               .filter(newSlots::contains)
               .forEach(slot -> callsBySlot.put(slot, call));
@@ -118,6 +126,11 @@ final class AppliedCalls {
 
   long getTotalCount() {
     return totalCount;
+  }
+
+  /** Returns whether any task may have started a child that has records. */
+  boolean hasUnknownAncestors() {
+    return hasUnknownAncestors;
   }
 
   long countLoadedCalls() {

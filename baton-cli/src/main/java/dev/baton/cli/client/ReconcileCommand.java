@@ -70,7 +70,8 @@ final class ReconcileCommand implements Callable<Integer> {
           .put("saved_outcome_count", reconciliation.savedOutcomeCount.get())
           .put("released_task_count", reconciliation.releasedTaskCount.get())
           .put("sent_effect_count", reconciliation.sentEffectCount.get())
-          .put("not_applied_count", reconciliation.notAppliedCount.get());
+          .put("not_applied_count", reconciliation.notAppliedCount.get())
+          .put("holds_children", reconciliation.holdsChildren());
       ArrayNode remaining = document.putArray("remaining_tasks");
       remainingTasks.forEach(
           task -> remaining.addObject().put("task_id", task.taskId).put("reason", task.obstacle));
@@ -153,5 +154,10 @@ final class ReconcileCommand implements Callable<Integer> {
     ArrayNode examples = ApiClient.createObject().arrayNode();
     remaining.valueStream().limit(MAX_EXAMPLE_COUNT).forEach(examples::add);
     output.printSection(examples, List.of("task_id", "reason"));
+    if (result.path("holds_children").asBoolean()) {
+      output.printWarning(
+          "Some records do not name their task or its parent, so any child that a released task starts later is held."
+              + " If your tasks start children, repeat this command until they have finished.");
+    }
   }
 }

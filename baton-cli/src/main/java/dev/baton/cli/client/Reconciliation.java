@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Stopwatch;
 import dev.baton.cli.client.AppliedCalls.Call;
+import dev.baton.protocol.RunIds;
 import dev.baton.sdk.BatonException;
 import dev.baton.server.backup.ParallelCalls;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a task is released, and its listed effects are sent, only once each of its records
  * is a completed step. None of its remaining calls has then been applied, whatever path it takes.
+ * Its later children are released with it only if the records show that they have made no call.
  */
 final class Reconciliation {
   private static final int PARALLEL_TASK_COUNT = 256;
@@ -52,6 +54,9 @@ final class Reconciliation {
 
   /** A listing can be older than a resend, whose attempt the file does not cover. */
   private final Set<String> resentKeys = ConcurrentHashMap.newKeySet();
+
+  /** The records that are completed steps of earlier runs, by their line numbers. */
+  private final Set<Long> earlierRunLines = ConcurrentHashMap.newKeySet();
 
   Reconciliation(ApiClient client, AppliedCalls calls, ObjectNode reason) {
     this.client = client;
@@ -86,11 +91,17 @@ final class Reconciliation {
       ParallelCalls.processItems(tasks, PARALLEL_TASK_COUNT, this::advanceTask);
       if (countChanges() > changeCount) {
         sinceChange.reset().start();
-      } else if (tasks.isEmpty() || sinceChange.elapsed().compareTo(idleTimeout) >= 0) {
+      } else if ((tasks.isEmpty() && !holdsChildren())
+          || sinceChange.elapsed().compareTo(idleTimeout) >= 0) {
         return tasks;
       }
       Thread.sleep(ROUND_DELAY);
     }
+  }
+
+  /** Returns whether a task that this has released can start a child that is held. */
+  boolean holdsChildren() {
+    return calls.hasUnknownAncestors() && releasedTaskCount.get() > 0;
   }
 
   private long countChanges() {
@@ -114,7 +125,10 @@ final class Reconciliation {
         return;
       }
       if (task.needsRelease) {
-        client.sendJson("POST", ApiPath.of("/v1/tasks/{id}/release", task.taskId), reason);
+        client.sendJson(
+            "POST",
+            ApiPath.of("/v1/tasks/{id}/release", task.taskId),
+            reason.deepCopy().put("hold_children", calls.hasUnknownAncestors()));
         releasedTaskCount.incrementAndGet();
       }
       for (JsonNode effect : task.listedEffects) {
@@ -149,7 +163,8 @@ final class Reconciliation {
   /** Returns a record that was no completed step before this call, or null. */
   private @Nullable Call saveOutcomes(String taskId) throws InterruptedException {
     List<Call> ownCalls = calls.listOwnCalls(taskId);
-    JsonNode status = ownCalls.isEmpty() ? ApiClient.createObject() : readStatus(taskId);
+    JsonNode status =
+        ownCalls.isEmpty() ? ApiClient.createObject() : client.getJson(buildStatusPath(taskId));
     Call pending = null;
     for (Call call : ownCalls) {
       JsonNode step = findStep(status, call);
@@ -158,11 +173,25 @@ final class Reconciliation {
         saveOutcome(step, call.resolution());
         savedOutcomeCount.incrementAndGet();
       }
-      if (pending == null && !isSettled(call, outcome)) {
+      if (pending == null
+          && !isSettled(call, outcome)
+          && !(step == null && status.has("previous_run_id") && isSettledInEarlierRun(call))) {
         pending = call;
       }
     }
     return pending;
+  }
+
+  private boolean isSettledInEarlierRun(Call call) throws InterruptedException {
+    if (!call.effectKey().isEmpty() && !earlierRunLines.contains(call.lineNumber())) {
+      JsonNode effect = findDocument(ApiPath.of("/v1/effects/{key}", call.effectKey()));
+      if (effect != null
+          && effect.path("task_id").asText().endsWith(RunIds.SUFFIX)
+          && isSettled(call, effect.at("/step/result/outcome").asText())) {
+        earlierRunLines.add(call.lineNumber());
+      }
+    }
+    return earlierRunLines.contains(call.lineNumber());
   }
 
   private static boolean isSettled(Call call, String savedOutcome) {
@@ -183,17 +212,12 @@ final class Reconciliation {
     return null;
   }
 
-  /** A child is held only if its parent is held when it starts. */
+  /** The release of its parent would extend to a child that has not started. */
   private @Nullable Call findCallOfMissingDescendant(String taskId) throws InterruptedException {
     Map<String, Call> callsByTaskId = new LinkedHashMap<>();
     calls.listDescendantCalls(taskId).forEach(call -> callsByTaskId.put(call.taskId(), call));
     for (Call call : callsByTaskId.values()) {
-      try {
-        var _ = readStatus(call.taskId());
-      } catch (BatonException e) {
-        if (ExitCodes.convertErrorCode(e.getCode()) != ExitCodes.NOT_FOUND) {
-          throw e;
-        }
+      if (findDocument(buildStatusPath(call.taskId())) == null) {
         return call;
       }
     }
@@ -232,9 +256,19 @@ final class Reconciliation {
     return reason.deepCopy().put("sender_off", true);
   }
 
-  private JsonNode readStatus(String taskId) throws InterruptedException {
-    return client.getJson(
-        ApiPath.of("/v1/tasks/{id}", taskId).withQuery("include_payloads", false));
+  private static ApiPath buildStatusPath(String taskId) {
+    return ApiPath.of("/v1/tasks/{id}", taskId).withQuery("include_payloads", false);
+  }
+
+  private @Nullable JsonNode findDocument(ApiPath path) throws InterruptedException {
+    try {
+      return client.getJson(path);
+    } catch (BatonException e) {
+      if (ExitCodes.convertErrorCode(e.getCode()) != ExitCodes.NOT_FOUND) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   private JsonNode readListing(ApiPath path, String fieldName) throws InterruptedException {

@@ -280,7 +280,7 @@ final class ChildApplier {
 
   private @Nullable Task findParent(ParentLink link) {
     Task task = state.getTasks().findLiveTask(link.getTaskId());
-    return task != null && task.describeSender().instance() == link.getInstance() ? task : null;
+    return task != null && task.buildIdentity().instance() == link.getInstance() ? task : null;
   }
 
   /** A parent has at most one open step for a child. Only lost writes change that step's index. */

@@ -7,14 +7,15 @@ import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
-import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.DecideDataLoss;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.OpenStepRecord;
+import dev.baton.protocol.ReleaseTask;
 import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.StepKind;
+import dev.baton.protocol.TaskProgress;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -75,14 +76,19 @@ final class DataLossApplier {
   /**
    * Lets {@code task} send the effects that it schedules from now on. Its open effects keep their
    * lost attempt, and {@link StepTransitions} holds the task again if one turns out to be applied.
+   * A second release can extend the first to the task's further children.
    */
-  static CommandResult releaseTask(ShardState state, Task task, Attribution attribution) {
+  static CommandResult releaseTask(ShardState state, Task task, ReleaseTask release) {
     boolean isHeld = DataLosses.isHeld(state, task);
+    TaskProgress earlier = task.getProgress().buildMessage();
+    boolean releasesChildren = earlier.getHoldsChildren() && !release.getHoldsChildren();
     String refusal = null;
     if (state.areTimeoutsHeld(task)) {
       refusal = "the disks are unconfirmed. Confirm them or accept the data loss first";
-    } else if (!isHeld && task.getProgress().buildMessage().getReleasedAtMillis() != 0) {
-      return CommandResults.DUPLICATE;
+    } else if (!isHeld && earlier.getReleasedAtMillis() != 0) {
+      if (!releasesChildren) {
+        return CommandResults.DUPLICATE;
+      }
     } else if (!isHeld) {
       refusal = "no data loss holds it";
     } else if (task.isActive() && !task.getProgress().getBlocked()) {
@@ -101,11 +107,15 @@ final class DataLossApplier {
         .getTasks()
         .editProgress(task)
         .editMessage(
-            progress ->
+            progress -> {
+              progress.setHoldsChildren(release.getHoldsChildren());
+              if (isHeld) {
                 progress
                     .setReleasedAtMillis(state.getTimeMillis())
-                    .setReleasedStepCount(progress.getStepCount()));
-    state.appendEvent(task, HistoryEvent.newBuilder().setTaskReleased(attribution));
+                    .setReleasedStepCount(progress.getStepCount());
+              }
+            });
+    state.appendEvent(task, HistoryEvent.newBuilder().setTaskReleased(release.getAttribution()));
     return CommandResults.OK;
   }
 

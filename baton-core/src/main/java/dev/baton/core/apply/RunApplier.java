@@ -33,9 +33,12 @@ record RunApplier(
       tasks.stopAfterRefusal(task, "The task cannot continue as a new run: " + refusal + ".");
       return;
     }
-    TaskHeader header = task.getHeader();
+    TaskHeader header =
+        task.getHeader().toBuilder()
+            .setFirstInstance(task.getFirstInstance())
+            .setRunSeed(task.buildIdentity().deriveNextRunSeed())
+            .build();
     TaskProgress progress = task.getProgress().buildMessage();
-    long firstInstance = task.getFirstInstance();
     tasks.changeState(
         task,
         StateChanged.newBuilder()
@@ -43,7 +46,7 @@ record RunApplier(
             .setReason("The task has continued as a new run.")
             .setContinuesAsNewRun(true));
     state.getTasks().archiveEarlierRun(task, state.getTimeMillis());
-    Task nextRun = startRun(header, firstInstance, progress, input);
+    Task nextRun = startRun(header, progress, input);
     moveQueue(task, nextRun, progress.getQueuedSignalsList());
   }
 
@@ -62,8 +65,7 @@ record RunApplier(
     return null;
   }
 
-  private Task startRun(
-      TaskHeader header, long firstInstance, TaskProgress progress, ByteString input) {
+  private Task startRun(TaskHeader header, TaskProgress progress, ByteString input) {
     long instance = state.getRecord().getLastInstance() + 1;
     state.editRecord().setLastInstance(instance);
     Task task =
@@ -72,7 +74,6 @@ record RunApplier(
             .createTask(
                 header.toBuilder()
                     .setInstance(instance)
-                    .setFirstInstance(firstInstance)
                     .setPreviousInstance(header.getInstance())
                     .setEarlierRunCount(header.getEarlierRunCount() + 1)
                     .setStartedAtMillis(state.getCalendarMillis())
@@ -84,6 +85,7 @@ record RunApplier(
                     .setLastResultAtMillis(state.getTimeMillis())
                     .setSignalHashes(progress.getSignalHashes())
                     .setReleasedAtMillis(progress.getReleasedAtMillis())
+                    .setHoldsChildren(progress.getHoldsChildren())
                     .build());
     TaskSpecification specification =
         TaskSpecification.newBuilder()
@@ -92,6 +94,7 @@ record RunApplier(
             .setInput(input)
             .putAllLabels(header.getLabelsMap())
             .setTraceParent(header.getTraceParent())
+            .setRunSeed(header.getRunSeed())
             .build();
     state.appendEvent(task, HistoryEvent.newBuilder().setStarted(specification));
     observer.onTaskStarted(task, specification);

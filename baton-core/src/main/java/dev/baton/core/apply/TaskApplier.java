@@ -137,7 +137,7 @@ final class TaskApplier {
     return applyToTask(
         command.getTaskId(),
         command.getCondition(),
-        task -> DataLossApplier.releaseTask(state, task, command.getAttribution()));
+        task -> DataLossApplier.releaseTask(state, task, command));
   }
 
   CommandResult applyTerminate(TerminateTask command) {

@@ -7,7 +7,6 @@ import static dev.baton.protocol.ChildAction.CHILD_ACTION_TERMINATE;
 import static dev.baton.protocol.Interruption.INTERRUPTION_NONE;
 import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
 import static dev.baton.protocol.StepKind.STEP_KIND_CHILD;
-import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_SEND_SIGNAL;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
@@ -279,10 +278,7 @@ final class TaskMessenger {
             .setScheduledAtMillis(state.getCalendarMillis())
             .setDepth(task.getAncestorCount() + 1)
             .setFanOut(fanOut)
-            .setMayHaveStarted(
-                !DataLosses.listHoldingLosses(
-                        state, task, STEP_KIND_EFFECT, DataLosses.NEW_STEP_INDEX)
-                    .isEmpty());
+            .setMayHaveStarted(DataLosses.mayHaveStartedChild(state, task));
     // No other task's step and no client's start has this digest.
     byte[] digest =
         Hashing.sha256()
@@ -315,7 +311,7 @@ final class TaskMessenger {
         SignalTask.newBuilder()
             .setTaskId(definition.getTargetTaskId())
             .setName(definition.getSignalName())
-            .setSignalId(task.describeSender().deriveKey(definition.getName()))
+            .setSignalId(task.buildIdentity().deriveMessageKey(definition.getName()))
             .setValue(definition.getSignalValue());
     state
         .getOutbox()
@@ -340,7 +336,7 @@ final class TaskMessenger {
   private static ParentLink.Builder buildLink(Task parent) {
     return ParentLink.newBuilder()
         .setTaskId(parent.getId())
-        .setInstance(parent.describeSender().instance());
+        .setInstance(parent.buildIdentity().instance());
   }
 
   private static Command.Builder buildStop(

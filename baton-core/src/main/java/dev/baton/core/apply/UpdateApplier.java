@@ -25,6 +25,7 @@ import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.Messages;
 import dev.baton.protocol.OpenStepRecord;
+import dev.baton.protocol.RunIdentity;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.StepRules;
@@ -300,15 +301,17 @@ final class UpdateApplier {
               task.getStartedAtMillis(),
               definition.parseMessage()));
     }
-    return definition.kind == STEP_KIND_EFFECT
-        ? effectKeys.deriveKey(
-            taskKey.id(),
-            taskKey.hash(),
-            task.getInstance(),
-            task.getStartedAtMillis(),
-            stepIndex,
-            definition.name)
-        : Slice.EMPTY;
+    if (definition.kind != STEP_KIND_EFFECT) {
+      return Slice.EMPTY;
+    }
+    RunIdentity identity = task.hasDerivedIdentity() ? task.buildIdentity() : null;
+    return effectKeys.deriveKey(
+        taskKey.id(),
+        taskKey.hash(),
+        identity == null ? task.getInstance() : identity.instance(),
+        identity == null ? task.getStartedAtMillis() : identity.startedAtMillis(),
+        stepIndex,
+        definition.name);
   }
 
   private @Nullable StepResult takeImmediateResult(Task task, StepView definition) {

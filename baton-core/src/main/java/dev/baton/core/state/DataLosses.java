@@ -97,6 +97,12 @@ public final class DataLosses {
             .anyMatch(DataLoss::getAccepted);
   }
 
+  /** Returns whether lost writes may have started the next child of {@code task}. */
+  public static boolean mayHaveStartedChild(ShardState state, Task task) {
+    return !listHoldingLosses(state, task, STEP_KIND_EFFECT, NEW_STEP_INDEX).isEmpty()
+        || task.getProgress().findField(TaskProgress.HOLDS_CHILDREN_FIELD_NUMBER).isPresent();
+  }
+
   /**
    * Returns whether lost writes may have applied {@code step}, also at another step index and so
    * under a key that no resend would repeat.

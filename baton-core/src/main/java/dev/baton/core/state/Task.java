@@ -15,10 +15,10 @@ import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.ParentLink;
 import dev.baton.protocol.QueuedSignal;
+import dev.baton.protocol.RunIdentity;
 import dev.baton.protocol.RunIds;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskHeader;
-import dev.baton.protocol.TaskMessageRules;
 import dev.baton.protocol.TaskProgress;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskSummary;
@@ -62,6 +62,8 @@ public final class Task extends TaskRecord {
             memory.tasks.putLong(number, TIMEOUT_AT_MILLIS, field.getLong());
         case TaskHeader.TRACE_PARENT_FIELD_NUMBER -> flags |= Flag.HAS_TRACE_PARENT;
         case TaskHeader.LABELS_FIELD_NUMBER -> flags |= Flag.HAS_LABELS;
+        case TaskHeader.PARENT_FIELD_NUMBER, TaskHeader.RUN_SEED_FIELD_NUMBER ->
+            flags |= Flag.HAS_DERIVED_IDENTITY;
         default -> {}
       }
     }
@@ -222,9 +224,18 @@ public final class Task extends TaskRecord {
     return field.isPresent() ? field.getSlice().parseMessage(ParentLink.parser()) : null;
   }
 
-  public TaskMessageRules.Sender describeSender() {
-    return TaskMessageRules.Sender.of(
-        getId(), findParent() != null, getInstance(), getStartedAtMillis());
+  public RunIdentity buildIdentity() {
+    return RunIdentity.of(
+        getId(),
+        findHeaderField(TaskHeader.PARENT_FIELD_NUMBER).isPresent(),
+        findHeaderField(TaskHeader.RUN_SEED_FIELD_NUMBER).getLong(),
+        getInstance(),
+        getStartedAtMillis());
+  }
+
+  /** Returns whether this is a child or a later run, without reading the header. */
+  public boolean hasDerivedIdentity() {
+    return hasFlag(Flag.HAS_DERIVED_IDENTITY);
   }
 
   public int getAncestorCount() {

@@ -66,6 +66,7 @@ abstract class TaskRecord {
     static final int TERMINATED = 1 << 5;
     static final int HAS_SKIPPED_COMPENSATION = 1 << 6;
     static final int HAS_QUEUED_SIGNALS = 1 << 7;
+    static final int HAS_DERIVED_IDENTITY = 1 << 15;
 
     // These are not replicated.
     static final int ARCHIVED = 1 << 8;

@@ -6,9 +6,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.DiscardedSteps;
 import dev.baton.protocol.EffectConflicted;
+import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.InputBodies;
 import dev.baton.protocol.Outcome;
+import dev.baton.protocol.RunIdentity;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
@@ -39,6 +41,7 @@ final class RecordedHistory {
   record RecordedStep(StepDefinition definition, Step step, boolean isRequired) {}
 
   private final long startedAtMillis;
+  private final long runSeed;
   private final String traceParent;
   private final Set<String> startLabelKeys;
   private final @Nullable String parentTaskId;
@@ -59,6 +62,7 @@ final class RecordedHistory {
     taskType =
         TaskType.newBuilder().setName(specification.getType()).setVersion(typeVersion).build();
     startedAtMillis = events.getFirst().getTimeMillis();
+    runSeed = specification.getRunSeed();
     traceParent = specification.getTraceParent();
     startLabelKeys = Set.copyOf(specification.getLabelsMap().keySet());
     input = specification.getInput();
@@ -124,6 +128,11 @@ final class RecordedHistory {
 
   String getTraceParent() {
     return traceParent;
+  }
+
+  RunIdentity buildIdentity(ExecutionId id) {
+    return RunIdentity.of(
+        id.getTaskId(), parentTaskId != null, runSeed, id.getInstance(), startedAtMillis);
   }
 
   long getStartedAtMillis() {

@@ -3,7 +3,6 @@ package dev.baton.sdk.runtime;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
@@ -23,16 +22,8 @@ record ScheduledChild<T>(ScheduledStep<T> future) implements ChildFuture<T> {
   static StepDefinition.Builder defineStep(
       StepScheduler scheduler, String stepName, ChildTask<?> request) {
     Payloads.checkType(request.getResultType());
-    ExecutionId parent = scheduler.getExecution().getId();
     return StepDefinitions.createStep(stepName, StepKind.STEP_KIND_CHILD, null)
-        .setTargetTaskId(
-            TaskMessageRules.deriveChildId(
-                TaskMessageRules.Sender.of(
-                    parent.getTaskId(),
-                    scheduler.isChildTask(),
-                    parent.getInstance(),
-                    scheduler.getStartedAtMillis()),
-                stepName))
+        .setTargetTaskId(TaskMessageRules.deriveChildId(scheduler.buildIdentity(), stepName))
         .setChild(request.getSpecification());
   }
 

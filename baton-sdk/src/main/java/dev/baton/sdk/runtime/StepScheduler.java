@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Messages;
+import dev.baton.protocol.RunIdentity;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
 import dev.baton.sdk.LocalAttempt;
@@ -52,8 +53,8 @@ final class StepScheduler {
     return history.getStartedAtMillis();
   }
 
-  boolean isChildTask() {
-    return history.getParentTaskId() != null;
+  RunIdentity buildIdentity() {
+    return history.buildIdentity(getExecution().getId());
   }
 
   boolean isLimitedToRecordedSteps() {

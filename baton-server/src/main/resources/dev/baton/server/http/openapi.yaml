@@ -239,7 +239,7 @@ paths:
         - $ref: "#/components/parameters/RequestId"
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReleaseRequest"}}}
       responses:
         "202":
           description: The request is saved.
@@ -928,6 +928,14 @@ components:
       required: [reason]
       properties:
         reason: {type: string}
+    ReleaseRequest:
+      type: object
+      required: [reason]
+      properties:
+        reason: {type: string}
+        hold_children:
+          type: boolean
+          description: The children that the task starts from now on are held, until it is released without this field.
     AcknowledgementRequest:
       type: object
       required: [reason]

@@ -150,11 +150,12 @@ public final class TaskCommandEndpoints {
 
   public Future<ApiResponse> releaseTask(ApiRequest request) {
     String taskId = request.getPathParameter("id");
-    String reason = request.parseFields(List.of("reason")).getText("reason");
+    JsonBody body = request.parseFields(List.of("reason", "hold_children"));
     var release =
         ReleaseTask.newBuilder()
             .setTaskId(taskId)
-            .setAttribution(request.createAttribution(reason));
+            .setHoldsChildren(body.getOptionalBoolean("hold_children"))
+            .setAttribution(request.createAttribution(body.getText("reason")));
     return submitAction(taskId, request.addRequestId(Command.newBuilder().setReleaseTask(release)));
   }
 
