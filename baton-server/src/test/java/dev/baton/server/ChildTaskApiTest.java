@@ -31,6 +31,7 @@ class ChildTaskApiTest extends ServerTestBase {
             .registerTaskType("trip", 1, Integer.class, ChildTaskApiTest::runTrip)
             .registerTaskType("leg", 1, Integer.class, ChildTaskApiTest::runLeg)
             .start()) {
+      waitForMetric(cluster, "c1", "baton_shard_leaders 1.0");
       client.startTask("trip-1", "trip", TASK_COUNT);
       await().atMost(TIMEOUT).until(() -> receivedKeys.size() == TASK_COUNT);
       replyPermits.release(TASK_COUNT);
