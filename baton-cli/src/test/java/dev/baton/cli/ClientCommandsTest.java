@@ -74,6 +74,7 @@ class ClientCommandsTest {
         "{'effect_key':'ch_1','outcome':'succeeded'}|is not one of Baton's",
         "{'task_id':'t','outcome':'succeeded'}|task_id and step_name",
         "{'task_id':'t','step_name':'s','outcome':'paid'}|outcome must be",
+        "{'task_id':'t ','step_name':'s','outcome':'succeeded'}|surrounding spaces",
         "{'key':'k'}|unknown field 'key'",
         "{'effect_key':|line 2"
       })

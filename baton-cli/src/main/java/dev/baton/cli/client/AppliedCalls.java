@@ -113,6 +113,12 @@ final class AppliedCalls {
       for (String line; (line = reader.readLine()) != null; lineNumber++) {
         if (!line.isBlank()) {
           Call call = parseCall(lineNumber, line);
+          checkArgument(
+              taskIds.contains(call.taskId()) || !taskIds.contains(call.taskId().strip()),
+              "%s, line %s: task_id='%s' differs from a held task's ID by surrounding spaces",
+              file,
+              lineNumber,
+              call.taskId());
           totalCount++;
           hasUnknownAncestors |= call.hasUnknownAncestors();
           call.listSlots().stream()
