@@ -165,6 +165,17 @@ public final class Shard {
   }
 
   /**
+   * Declares that the open calls of this term use a slow path to the providers. The next leader
+   * then resends or queries them where that is safe, and lists none while this server confirms
+   * them.
+   */
+  public void markOpenCallsDelayed() {
+    if (leader != null) {
+      replica.outbox().setDelayedTerm(leader.getTerm());
+    }
+  }
+
+  /**
    * Returns whether every call that this replica has sent has ended, and its result is committed.
    */
   public boolean areResultsSaved() {

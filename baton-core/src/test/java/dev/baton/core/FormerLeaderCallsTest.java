@@ -2,13 +2,16 @@ package dev.baton.core;
 
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.SendPermit;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.GatewayReport;
+import dev.baton.protocol.ReportAttempt;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Tests the calls that are still open when a term ends. */
@@ -31,6 +34,71 @@ class FormerLeaderCallsTest extends ShardFixture {
     assertThat(listEffects(false))
         .extracting(EffectSummary::getReason)
         .containsExactly("gateway_unreachable");
+  }
+
+  @Test
+  void resendsADelayedCallAndKeepsItPendingWhileItsServerConfirmsIt() {
+    Command confirmation = handOverDelayedCall(RecordingGateway.DEDUPLICATING);
+    assertThat(gateway.calls).hasSize(2);
+
+    gateway.calls.getLast().sendAndCompleteWith(ATTEMPT_STATUS_UNKNOWN);
+    for (int second = 0; second < 5; second++) {
+      runFor(Duration.ofSeconds(1));
+      executeCommand(confirmation.toBuilder());
+    }
+    assertThat(listEffects(false)).isEmpty();
+
+    runFor(Duration.ofSeconds(3));
+    assertThat(listEffects(false)).hasSize(1);
+  }
+
+  @Test
+  void listsAnUnknownResendOnceTheDelayedCallIsKnownNotToBeSent() {
+    long delayedTerm = term;
+    Command confirmation = handOverDelayedCall(RecordingGateway.DEDUPLICATING);
+    gateway.calls.getLast().sendAndCompleteWith(ATTEMPT_STATUS_UNKNOWN);
+    settle();
+
+    Command.Builder report = confirmation.toBuilder();
+    ReportAttempt.Builder attempt = report.getGatewayReportBuilder().addAttemptsBuilder();
+    String effectKey = gateway.calls.getFirst().call().effectKey();
+    attempt.setStep(findEffects(List.of(effectKey)).getFirst().getStep());
+    attempt.setAttempt(1).setPermitTerm(delayedTerm);
+    attempt.getResultBuilder().setStatus(ATTEMPT_STATUS_NOT_SENT);
+    executeCommand(report);
+
+    assertThat(listEffects(false)).hasSize(1);
+  }
+
+  @Test
+  void neitherResendsNorListsADelayedCallWithoutDeduplication() {
+    Command confirmation = handOverDelayedCall(RecordingGateway.PLAIN);
+
+    for (int second = 0; second < 5; second++) {
+      runFor(Duration.ofSeconds(1));
+      executeCommand(confirmation.toBuilder());
+    }
+
+    assertThat(gateway.calls).hasSize(1);
+    assertThat(listEffects(false)).isEmpty();
+  }
+
+  /** Returns the former leader's confirmation, which the successor has received once. */
+  private Command handOverDelayedCall(String provider) {
+    assertThat(startEffect(provider).permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);
+    shard.markOpenCallsDelayed();
+    assertThat(shard.prepareHandover(() -> {})).isTrue();
+    runFor(Duration.ofMillis(50));
+    shard.stopLeading();
+    runFor(Duration.ofMillis(300));
+    Command confirmation = forwardedCommands.getLast();
+    electLeader();
+    runFor(Duration.ofMillis(200));
+    assertThat(gateway.calls).hasSize(1);
+
+    executeCommand(confirmation.toBuilder());
+    runFor(Duration.ofMillis(500));
+    return confirmation;
   }
 
   @Test

@@ -97,10 +97,13 @@ final class FaultInjector {
       case HAND_OVER -> {
         String successorName = cluster.listVoters().get(peer).raftServer.name;
         server.thread.execute(
-            () ->
-                server.shard.prepareHandover(
-                    () ->
-                        server.runOnReplica(replica -> replica.transferLeadership(successorName))));
+            () -> {
+              if (durationMillis % 2 == 0) {
+                server.shard.markOpenCallsDelayed();
+              }
+              server.shard.prepareHandover(
+                  () -> server.runOnReplica(replica -> replica.transferLeadership(successorName)));
+            });
       }
       case RELOAD_STATE -> injectServerFault(ServerFaults.Fault.REPLICA_RESTART, machine, 0);
       case BECOME_WITNESS -> server.runOnReplica(replica -> replica.runInput(this::discardState));

@@ -253,6 +253,11 @@ final class CallApplier {
     record.setRetryAtMillis(
         state.getTimeMillis()
             + Math.clamp(result.getRetryAfterMillis(), 0, Limits.MAX_RETRY_AFTER.toMillis()));
+    // The listing of an earlier attempt is deferred, and its result may settle this attempt too.
+    if (uncertainIndex > 0 && record.getState() == STEP_STATE_PENDING && !state.isBeforeFormat7()) {
+      steps.updateEffectWithoutListing(step, record);
+      return;
+    }
     steps.updateCall(
         step,
         record,

@@ -117,10 +117,12 @@ public final class StepTransitions {
     }
   }
 
-  /** Saves an effect whose open attempt has become unknown, but keeps its state. */
+  /** Saves an effect that has an unknown attempt, but keeps its state. */
   void updateEffectWithoutListing(OpenStep step, OpenStepRecord.Builder record) {
     saveCall(step, record, null);
-    observer.onCallWaiting(step);
+    if (!step.hasOpenPermit()) {
+      observer.onCallWaiting(step);
+    }
   }
 
   /** Completes {@link #updateEffectWithoutListing}. The effect's reconciliation goes on. */

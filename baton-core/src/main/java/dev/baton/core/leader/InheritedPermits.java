@@ -10,9 +10,11 @@ import dev.baton.protocol.AttemptId;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ExpirePermits;
 import dev.baton.protocol.ShardRecordOrBuilder;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -20,7 +22,7 @@ import java.util.function.LongPredicate;
 /**
  * Lists the open permits of earlier terms as unresolved, unless their gateway keeps confirming
  * them. Those of a silent leader are reconciled at once, but listed no sooner, because it may only
- * have paused. See journal/inherited-permits.md.
+ * have paused. So are those that their gateway reports as delayed. See journal/inherited-permits.md.
  */
 final class InheritedPermits {
   private static final long CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -31,11 +33,15 @@ final class InheritedPermits {
   private final Map<Long, Long> confirmedAtNanosByTerm = new TreeMap<>();
   // Also for terms whose permits have expired, because their gateway can return.
   private final Map<Long, Long> reportedAtNanosByTerm = new TreeMap<>();
+  private final Set<Long> delayedTerms = new HashSet<>();
   private final LeaderContext context;
   private final LongPredicate hasLiveLeader;
 
   /** The term of a silent leader whose permits have not expired yet, or 0. */
   private long silentTerm;
+
+  /** Those of {@link #delayedTerms} whose permits have not expired yet. */
+  private final Set<Long> unexpiredDelayedTerms = new HashSet<>();
 
   /** This server's own gateway has calls or results of {@code localOpenTerms}. */
   InheritedPermits(LeaderContext context, Election election, List<Long> localOpenTerms) {
@@ -74,6 +80,15 @@ final class InheritedPermits {
     }
   }
 
+  /** Before entry format 7, an expiry would list the calls of {@code term}. */
+  void recordDelayedTerm(long term) {
+    if (confirmedAtNanosByTerm.containsKey(term)
+        && !context.state().isBeforeFormat7()
+        && delayedTerms.add(term)) {
+      unexpiredDelayedTerms.add(term);
+    }
+  }
+
   /**
    * Returns whether the former leader of {@code term} has just reported open calls of that term.
    */
@@ -92,7 +107,7 @@ final class InheritedPermits {
       long term = confirmation.getKey();
       boolean isUnconfirmed =
           context.getNanos() - confirmation.getValue() >= selectTimeoutNanos(term);
-      if (isUnconfirmed || term == silentTerm) {
+      if (unexpiredDelayedTerms.remove(term) || isUnconfirmed || term == silentTerm) {
         ExpirePermits.Builder expiry =
             buildExpiry(term)
                 .setDefersListing(!isUnconfirmed && !context.state().isBeforeFormat7());

@@ -39,6 +39,9 @@ public final class ResultOutbox {
 
   private long lastReportNanos;
 
+  /** The latest term whose open calls use a slow path to the providers, or 0. */
+  private long delayedTerm;
+
   public ResultOutbox(int shard, ShardEnvironment environment) {
     this.shard = shard;
     this.environment = environment;
@@ -67,6 +70,9 @@ public final class ResultOutbox {
     lastReportNanos = nowNanos;
     GatewayReport.Builder builder =
         GatewayReport.newBuilder().addAllOpenTerms(openTerms.elementSet());
+    if (openTerms.contains(delayedTerm)) {
+      builder.setDelayedTerm(delayedTerm);
+    }
     int sizeBytes = 0;
     while (sendsResults && !reports.isEmpty() && sizeBytes < TARGET_REPORT_BYTES) {
       ReportAttempt attempt = reports.remove();
@@ -81,6 +87,11 @@ public final class ResultOutbox {
             shard,
             Command.newBuilder().setGatewayReport(report).build(),
             result -> environment.shardExecutor().execute(() -> completeReport(report, result)));
+  }
+
+  /** Asks later leaders to reconcile the open calls of {@code term} without awaiting them. */
+  public void setDelayedTerm(long term) {
+    delayedTerm = term;
   }
 
   List<Long> listOpenTerms() {

@@ -185,6 +185,7 @@ public final class ShardLeader implements ApplyObserver {
     if (command.hasGatewayReport()) {
       // A confirmation counts even if the results are refused, and needs no commit.
       inheritedPermits.confirmTerms(command.getGatewayReport().getOpenTermsList());
+      inheritedPermits.recordDelayedTerm(command.getGatewayReport().getDelayedTerm());
       if (command.getGatewayReport().getAttemptsCount() == 0) {
         callback.accept(CommandResults.OK);
         return;

@@ -29,6 +29,9 @@ final class ConnectionPool {
   private static final long PROBE_AFTER_SILENCE_NANOS = SECONDS.toNanos(1);
   private static final long LOOKUP_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  /** TCP, TLS and the settings of HTTP/2 take one round trip each. */
+  private static final int HANDSHAKE_ROUND_TRIP_COUNT = 3;
+
   private final EventLoop eventLoop;
   private final Endpoint endpoint;
   private final Runnable changeListener;
@@ -293,6 +296,16 @@ final class ConnectionPool {
     markUnreachable(alert);
   }
 
+  /** The timeout of a connection attempt then says nothing about the open connections. */
+  private boolean isPathTooSlowToConnect() {
+    return connections.stream()
+        .flatMap(connection -> TcpSockets.sampleRoundTrip(connection.channel).stream())
+        .anyMatch(
+            sample ->
+                HANDSHAKE_ROUND_TRIP_COUNT * sample.roundTripNanos()
+                        >= endpoint.connectTimeout().toNanos());
+  }
+
   private void handleConnectFailure(Throwable cause) {
     long nowNanos = System.nanoTime();
     nextConnectAtNanos = nowNanos + RECONNECT_DELAY_NANOS;
@@ -306,7 +319,7 @@ final class ConnectionPool {
     }
     markUnreachable(cause.toString());
     // A server that refuses connections may be draining, and then still answers the open requests.
-    if (endpoint.deduplicates() && isTimeout) {
+    if (endpoint.deduplicates() && isTimeout && !isPathTooSlowToConnect()) {
       connections.stream()
           .filter(connection -> !connection.hasUnrepeatableExchange())
           .toList()

@@ -70,7 +70,11 @@ public final class LeaderBalancer {
           TextFormat.shortDebugString(localLoad.get()));
     }
     for (PlacementPolicy.Handover handover : decision.handovers()) {
-      getHost(handover.shard()).startHandover(handover.successorName());
+      ShardHost host = getHost(handover.shard());
+      if (handover.areCallsDelayed()) {
+        host.markOpenCallsDelayed();
+      }
+      host.startHandover(handover.successorName());
     }
   }
 

@@ -101,6 +101,10 @@ final class LeaderLimiter {
     return areLinksSlow;
   }
 
+  boolean isProviderPathSlow() {
+    return bottleneck != null && !isSoft && bottleneck.kind() == Bottleneck.Kind.PROVIDER_PATH;
+  }
+
   /** Returns the reason for the limit, or null if there is no limit. */
   @Nullable Bottleneck findBottleneck() {
     return bottleneck;

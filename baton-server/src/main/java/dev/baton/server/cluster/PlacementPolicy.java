@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * of servers that have capacity for more. See journal/placement.md.
  */
 final class PlacementPolicy {
-  record Handover(int shard, String successorName) {}
+  /** {@code areCallsDelayed} is true if the successor has a faster path to a provider. */
+  record Handover(int shard, String successorName, boolean areCallsDelayed) {}
 
   /**
    * @param handovers those to start now
@@ -284,7 +285,7 @@ final class PlacementPolicy {
     pendingHandovers.put(shard, new PendingHandover(successor.name(), nowNanos));
     pendingCounts.add(successor.name());
     lastHandoverNanos = nowNanos;
-    return new Handover(shard, successor.name());
+    return new Handover(shard, successor.name(), limiter.isProviderPathSlow());
   }
 
   /** Returns whether {@code peer} accepts another shard, and can run all tasks of {@code self}. */

@@ -122,6 +122,11 @@ public final class ShardHost {
     thread.executeUrgently(() -> runGuarded(() -> prepareHandover(successorName)));
   }
 
+  /** See {@link Shard#markOpenCallsDelayed}. */
+  public void markOpenCallsDelayed() {
+    thread.executeUrgently(() -> runGuarded(shard::markOpenCallsDelayed));
+  }
+
   private void prepareHandover(String successorName) {
     if (voterChange.isDone()
         && shard.prepareHandover(() -> replica.transferLeadership(successorName))) {
