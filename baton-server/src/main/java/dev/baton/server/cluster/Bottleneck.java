@@ -243,7 +243,7 @@ record Bottleneck(
         .orElse(0);
   }
 
-  private static boolean isExcessive(long millis, long peerMillis) {
+  static boolean isExcessive(long millis, long peerMillis) {
     return millis > Math.max(MIN_EXCESSIVE_MILLIS, 2 * peerMillis + 100);
   }
 

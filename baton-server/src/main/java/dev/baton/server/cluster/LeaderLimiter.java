@@ -181,6 +181,10 @@ final class LeaderLimiter {
     }
     // After a rise, the server was prompt with slightly fewer shards.
     limit = isRelapse && found.kind().isQueue() ? leaderCount * 3 / 4 : found.leaderCount();
+    // Pauses delay every shard by as much, however few are left.
+    if (pauseCount >= RECURRING_PAUSE_COUNT && !found.isCurrent()) {
+      limit = 0;
+    }
     failedKind = found.kind();
     isSoft = false;
     bottleneck = found;

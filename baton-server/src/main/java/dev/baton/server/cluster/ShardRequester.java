@@ -126,6 +126,9 @@ final class ShardRequester {
     long delayMillis =
         self.computeThreadDelayMillis(STANDING) + self.getLoad().getWorkers().getStandingMillis();
     return delayMillis <= Math.max(MAX_IDLE_DELAY_MILLIS, leader.computeCallDelayMillis(RECENT))
+        // Pauses of the process leave no standing delay.
+        && !Bottleneck.isExcessive(
+            self.computeThreadDelayMillis(RECENT), leader.computeCallDelayMillis(RECENT))
         && (self.status().getReady() || self.getUtilization() <= Bottleneck.RELAXED_UTILIZATION);
   }
 

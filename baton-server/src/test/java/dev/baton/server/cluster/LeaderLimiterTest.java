@@ -3,6 +3,7 @@ package dev.baton.server.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.protocol.LeaderLimit;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.protocol.ServerLoad;
 import dev.baton.protocol.StageDelay;
@@ -25,6 +26,15 @@ class LeaderLimiterTest {
 
     runTicks(1, 250, 120);
     assertThat(limiter.findLimit()).isNotNull();
+  }
+
+  @Test
+  void givesUpAllShardsForRecurringShortPauses() {
+    for (int pause = 0; pause < 10 && limiter.findLimit() == null; pause++) {
+      runTicks(1, 250, 90);
+    }
+
+    assertThat(limiter.findLimit()).extracting(LeaderLimit::getMaxLeaderCount).isEqualTo(0);
   }
 
   @Test
@@ -53,10 +63,11 @@ class LeaderLimiterTest {
         NodeStatus.newBuilder()
             .setReady(true)
             .putLeaderTerms(0, 1)
+.putLeaderTerms(1, 1)
             .setLoad(
                 ServerLoad.newBuilder()
                     .setScheduling(StageDelay.newBuilder().setMeanMillis(meanSchedulingMillis)))
             .build();
-    return new ServerState(region + "1", region, status, 3, 1, /* evacuated= */ false, 0);
+    return new ServerState(region + "1", region, status, 6, 2, /* evacuated= */ false, 0);
   }
 }

@@ -215,6 +215,17 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void returnsNoShardToPausingServerThatLostAnElection() {
+    cluster.getServer("c1").schedulingDelayMillis = 110;
+    cluster.electLeaders(cluster.listShards("c1"), "a");
+
+    for (int tick = 0; tick < 100; tick++) {
+      cluster.runForSeconds(0.1);
+      assertThat(cluster.listShards("c1")).isEmpty();
+    }
+  }
+
+  @Test
   void withholdsLeadersFromFlappingServer() {
     failForSeconds("c1", 15);
     cluster.runForSeconds(8);

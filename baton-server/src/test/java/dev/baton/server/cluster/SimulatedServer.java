@@ -45,6 +45,10 @@ final class SimulatedServer {
 
   double workerCallsPerSecond = Double.POSITIVE_INFINITY;
   int threadDelayMillis;
+
+  /** The mean wait for the end of a pause of the process. */
+  int schedulingDelayMillis;
+
   int workerDelayMillis;
   int linkDelayMillis;
   int diskDelayMillis;
@@ -110,6 +114,7 @@ final class SimulatedServer {
     callDelayMillis = isLeader ? journalMillis + workerMillis + providerPathMillis / 2.0 : 0;
     ServerLoad.Builder load =
         ServerLoad.newBuilder()
+            .setScheduling(StageDelay.newBuilder().setMeanMillis(schedulingDelayMillis))
             .setShardThreads(threads.addDelay(threadMillis, pauseMillis))
             .setDisk(disk.addDelay(diskDelayMillis, 0))
             .setCommits(commits.addDelay(isLeader ? journalMillis : 0, pauseMillis))
