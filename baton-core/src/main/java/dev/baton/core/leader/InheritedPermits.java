@@ -22,7 +22,8 @@ import java.util.function.LongPredicate;
 /**
  * Lists the open permits of earlier terms as unresolved, unless their gateway keeps confirming
  * them. Those of a silent leader are reconciled at once, but listed no sooner, because it may only
- * have paused. So are those that their gateway reports as delayed. See journal/inherited-permits.md.
+ * have paused. So are those that their gateway reports as delayed. See
+ * journal/inherited-permits.md.
  */
 final class InheritedPermits {
   private static final long CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(2);

@@ -303,7 +303,7 @@ final class ConnectionPool {
         .anyMatch(
             sample ->
                 HANDSHAKE_ROUND_TRIP_COUNT * sample.roundTripNanos()
-                        >= endpoint.connectTimeout().toNanos());
+                    >= endpoint.connectTimeout().toNanos());
   }
 
   private void handleConnectFailure(Throwable cause) {

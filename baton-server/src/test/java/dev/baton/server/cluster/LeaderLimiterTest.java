@@ -63,7 +63,7 @@ class LeaderLimiterTest {
         NodeStatus.newBuilder()
             .setReady(true)
             .putLeaderTerms(0, 1)
-.putLeaderTerms(1, 1)
+            .putLeaderTerms(1, 1)
             .setLoad(
                 ServerLoad.newBuilder()
                     .setScheduling(StageDelay.newBuilder().setMeanMillis(meanSchedulingMillis)))
