@@ -175,7 +175,10 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
       readyNanos = causeNanos + delayed.sleepNanos;
     }
     long sentNanos = findSentNanos(task, delayed);
-    if (!ExposureRules.needsOperator(exposed)
+    boolean waitsForOperator =
+        ExposureRules.needsOperator(exposed)
+            || (ExposureRules.needsOperator(delayed) && sentNanos > delayed.listedNanos);
+    if (!waitsForOperator
         && hasHappened(readyNanos)
         && (!delayed.arrivals.isEmpty() || sentNanos >= readyNanos)) {
       measurements.addExposedCallDelay(
