@@ -359,6 +359,22 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void keepsShardsOfSecondFailureOnServerThatHasCompiledSinceItsReturn() {
+    cluster.load = 0.5;
+    cluster.runForSeconds(10);
+    failForSeconds("c1", 10);
+    cluster.getServer("c1").clientCores = 0.7;
+    cluster.runForSeconds(25);
+    assertThat(cluster.listLeaderCounts()).containsOnly(8);
+
+    cluster.stopServer("b1");
+    cluster.resetCounters();
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.getHandoverCount()).isZero();
+  }
+
+  @Test
   void returnsNoShardWhileWorkersWarmUp() {
     failForSeconds("c1", 10);
     cluster.getStatus("c1").setWarmingUp(true);
