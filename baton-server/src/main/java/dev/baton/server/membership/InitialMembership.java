@@ -2,6 +2,7 @@ package dev.baton.server.membership;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ShardAssignment;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,33 +29,61 @@ public final class InitialMembership {
       proposal.addMembers(MembershipChanges.createMember(node));
       namesByRegion.computeIfAbsent(node.region(), _ -> new ArrayList<>()).add(node.name());
     }
-    Collection<List<String>> regions = namesByRegion.values();
-    Iterable<String> leaderNames =
-        Iterables.limit(Iterables.cycle(interleaveRegions(regions, nodes.size())), shardCount);
-    Multiset<String> replicaCounts = HashMultiset.create(leaderNames);
+    List<List<String>> regions = List.copyOf(namesByRegion.values());
+    List<String> leaderCycle = interleaveRegions(regions, nodes.size());
+    Multiset<String> replicaCounts = HashMultiset.create();
+    for (String name : Iterables.limit(Iterables.cycle(leaderCycle), shardCount)) {
+      proposal.addShardsBuilder().addReplicaNames(name);
+      replicaCounts.add(name);
+    }
     // By region: the shards that each other server could lead after its loss. Without this
     // tie-break, followers can alternate so that only half of the survivors can take over.
-    Map<List<String>, Multiset<String>> takeoverCountsByRegion = new HashMap<>();
-    for (String leaderName : leaderNames) {
-      Multiset<String> takeoverCounts =
-          takeoverCountsByRegion.computeIfAbsent(
-              Iterables.find(regions, names -> names.contains(leaderName)),
-              _ -> HashMultiset.create(leaderNames));
-      ShardAssignment.Builder assignment = proposal.addShardsBuilder().addReplicaNames(leaderName);
-      for (List<String> regionNodeNames : regions) {
-        if (!regionNodeNames.contains(leaderName)) {
-          String name =
-              Collections.min(
-                  regionNodeNames,
-                  Comparator.comparingInt(replicaCounts::count)
-                      .thenComparingInt(takeoverCounts::count));
-          replicaCounts.add(name);
-          takeoverCounts.add(name);
-          assignment.addReplicaNames(name);
+    List<HashMultiset<String>> takeoverCountsByRegion =
+        regions.stream().map(_ -> HashMultiset.create(replicaCounts)).toList();
+    List<List<ShardAssignment.Builder>> rounds =
+        Lists.partition(proposal.getShardsBuilderList(), leaderCycle.size());
+    for (int round = 0; round < rounds.size(); round++) {
+      for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {
+        Multiset<String> takeoverCounts = takeoverCountsByRegion.get(regionIndex);
+        for (ShardAssignment.Builder assignment : rounds.get(round)) {
+          int leaderIndex = regions.get(regionIndex).indexOf(assignment.getReplicaNames(0));
+          if (leaderIndex < 0) {
+            continue;
+          }
+          for (List<String> names :
+              listFollowerCandidates(regions, regionIndex, leaderIndex, round)) {
+            String name =
+                Collections.min(
+                    names,
+                    Comparator.comparingInt(replicaCounts::count)
+                        .thenComparingInt(takeoverCounts::count));
+            replicaCounts.add(name);
+            takeoverCounts.add(name);
+            assignment.addReplicaNames(name);
+          }
         }
       }
     }
     return proposal.build();
+  }
+
+  /**
+   * Returns the servers of each other region, in the order of preference. The two orders rotate in
+   * opposite directions with {@code round}, so that the shards of one server have different
+   * followers, which share its load if it is slow or fails.
+   */
+  private static List<List<String>> listFollowerCandidates(
+      List<List<String>> regions, int leaderRegionIndex, int leaderIndex, int round) {
+    List<List<String>> candidates = new ArrayList<>();
+    for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {
+      if (regionIndex != leaderRegionIndex) {
+        boolean isNextRegion = regionIndex == (leaderRegionIndex + 1) % regions.size();
+        List<String> names = new ArrayList<>(regions.get(regionIndex));
+        Collections.rotate(names, -(leaderIndex + (isNextRegion ? round : -round - 1)));
+        candidates.add(names);
+      }
+    }
+    return candidates;
   }
 
   private static List<String> interleaveRegions(Collection<List<String>> regions, int nodeCount) {

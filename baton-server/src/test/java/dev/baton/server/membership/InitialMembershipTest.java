@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InitialMembershipTest {
   @ParameterizedTest
@@ -44,6 +45,28 @@ class InitialMembershipTest {
     for (String region : placement.listActiveRegions()) {
       assertEven(TestNodes.countFollowers(placement, region));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 12})
+  void givesEachShardOfLeaderDifferentFollowersAndKeepsTakeoversEven(int serverCount) {
+    int shardCount = 12 * serverCount;
+    var placement =
+        new Placement(
+            InitialMembership.createProposal(
+                TestNodes.createNodes(serverCount, serverCount, serverCount), shardCount));
+
+    Multiset<List<String>> leaderAndFollower = HashMultiset.create();
+    Multiset<List<String>> regionAndSuccessor = HashMultiset.create();
+    for (int shard = 0; shard < shardCount; shard++) {
+      List<String> names = placement.getAssignment(shard).voterNames();
+      leaderAndFollower.add(List.of(names.get(0), names.get(1)));
+      leaderAndFollower.add(List.of(names.get(0), names.get(2)));
+      regionAndSuccessor.add(List.of(placement.getRegion(names.get(0)), names.get(1)));
+    }
+
+    assertThat(leaderAndFollower.entrySet()).allMatch(pair -> pair.getCount() == 1);
+    assertThat(regionAndSuccessor.entrySet()).allMatch(pair -> pair.getCount() == 2);
   }
 
   @Test
