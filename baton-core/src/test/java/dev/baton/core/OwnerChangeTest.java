@@ -195,7 +195,21 @@ class OwnerChangeTest extends ShardFixture {
     assertThat(listTasksOf("second")).hasSize(TASK_COUNT);
   }
 
-  private void handOverFromRemoteRegion(long remoteDelayMillis) {
+  @Test
+  void movesGroupsWithoutPausesFromRetainedWorkerThatFallsBehindLocalOne() {
+    RecordingWorker remoteWorker = handOverFromRemoteRegion(/* remoteDelayMillis= */ 0);
+    secondWorker.queueingDelayMillis = 1_500;
+    remoteWorker.queueingDelayMillis = 1_000;
+    runFor(Duration.ofSeconds(1));
+    assertThat(listTasksOf("second")).isEmpty();
+
+    secondWorker.queueingDelayMillis = 0;
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(listTasksOf("second")).hasSize(TASK_COUNT);
+  }
+
+  private RecordingWorker handOverFromRemoteRegion(long remoteDelayMillis) {
     startTasks(TASK_COUNT);
     assertThat(shard.prepareHandover(() -> {})).isTrue();
     settle();
@@ -205,6 +219,7 @@ class OwnerChangeTest extends ShardFixture {
     remoteWorker.queueingDelayMillis = remoteDelayMillis;
     shard.setWorkers(List.of(remoteWorker, secondWorker));
     settle();
+    return remoteWorker;
   }
 
   private void startTasks(int taskCount) {

@@ -42,6 +42,12 @@ final class TransferPlanner {
   /** A worker with a longer delay gets a retained group only if its owner's is longer still. */
   static final long MAX_TARGET_DELAY_MILLIS = 50;
 
+  /**
+   * A retained owner with a longer delay loses a step of groups at every commit. It exceeds the
+   * delay that the slow start of an idle session causes. See journal/growth.md.
+   */
+  private static final long MAX_RETAINED_DELAY_MILLIS = 500;
+
   private final int shard;
   private final OwnerNotifier owners;
   private final RetainedOwners retainedOwners;
@@ -100,7 +106,9 @@ final class TransferPlanner {
     if (retainedOwners.areLost()) {
       retainedOwners.clear();
     }
-    if (nowNanos - nextDrainNanos >= 0 && takeStep(plans, TypePlan::findDrainTarget)) {
+    if (nowNanos - nextDrainNanos < 0) {
+      takeStep(plans, TypePlan::findReliefTarget);
+    } else if (takeStep(plans, TypePlan::findDrainTarget)) {
       nextDrainNanos = nowNanos + DRAIN_INTERVAL.toNanos();
     }
     if (nowNanos - nextReturnNanos >= 0 && takeStep(plans, TypePlan::findReturnTarget)) {
@@ -219,6 +227,15 @@ final class TransferPlanner {
       return owner.isDraining()
               || (target != null && isRetained(owner) && canTakeGroup(owner, target))
           ? target
+          : null;
+    }
+
+    @Nullable WorkerSession findReliefTarget(OwnershipGroup group) {
+      WorkerSession owner = getOwner(group);
+      return isRetained(owner)
+              && !owner.isDraining()
+              && owner.getDelayMillis() > MAX_RETAINED_DELAY_MILLIS
+          ? findDrainTarget(group)
           : null;
     }
 
