@@ -12,5 +12,5 @@ providers:
   - {name: card, call_share: 0.15, reply_bytes: 300}
   - {name: email, call_share: 0.10, reply_bytes: 300, deduplicates: false}
 faults: []
-# The growth target: no stall but one of at most 2 s at a fault.
+# The growth target: no stall but one of at most 2 s, at either fault.
 expect: {max_takeover: 2s, max_heal_takeover: 0s, max_stalls: 1, max_call_delay_p99: 250ms}

@@ -43,8 +43,17 @@ final class PlacementPolicy {
         new Decision(List.of(), false, Set.of(), NodeStatus.getDefaultInstance());
   }
 
-  /** The server must hand over {@code shardCount} shards now, to servers that pass the filter. */
-  private record Eviction(int shardCount, Predicate<ServerState> successorFilter) {}
+  /**
+   * The server must hand over {@code shardCount} shards now, to servers that pass the filter.
+   *
+   * @param isForBalance true if the server has no bottleneck, but more than its share
+   */
+  private record Eviction(
+      int shardCount, boolean isForBalance, Predicate<ServerState> successorFilter) {
+    Eviction(int shardCount, Predicate<ServerState> successorFilter) {
+      this(shardCount, /* isForBalance= */ false, successorFilter);
+    }
+  }
 
   private record PendingHandover(String successorName, long plannedAtNanos) {}
 
@@ -61,6 +70,9 @@ final class PlacementPolicy {
   private static final long MAX_SUCCESSOR_DELAY_MILLIS = 100;
 
   private static final long TAKEOVER_NANOS = SECONDS.toNanos(2);
+
+  /** Most of a shard's task loads follow its handover within this time. */
+  private static final long RETURN_HOLD_DOWN_NANOS = SECONDS.toNanos(20);
 
   /** Exceeds the age of a status, which may predate an outage that affects every server. */
   private static final long PROVIDER_OUTAGE_DELAY_NANOS = MILLISECONDS.toNanos(500);
@@ -203,6 +215,7 @@ final class PlacementPolicy {
         && cluster.listServers().stream().anyMatch(ServerState::isImpaired)) {
       return new Eviction(
           leaderCount - failoverShare,
+          /* isForBalance= */ true,
           peer ->
               canReplace(peer, self)
                   && peer.status().getReady()
@@ -240,6 +253,10 @@ final class PlacementPolicy {
       cluster.listLeaderCandidates(shard).stream()
           .filter(peer -> !peer.name().equals(nodeName) && hasCaughtUp(peer, shard))
           .filter(eviction.successorFilter())
+          .filter(
+              peer ->
+                  !eviction.isForBalance()
+                      || !isReturnHeldDown(cluster, self, shard, peer, nowNanos))
           .min(
               Comparator.comparing((ServerState peer) -> !canReplace(peer, self))
                   .thenComparingDouble(
@@ -270,6 +287,7 @@ final class PlacementPolicy {
             && canReplace(peer, self)
             && hasCaughtUp(peer, shard)
             && hasFastQuorum(cluster, shard, peer)
+            && !isReturnHeldDown(cluster, self, shard, peer, nowNanos)
             // One server cannot carry the load of three.
             && (!getHistory(peer).isFlapping(nowNanos)
                 || leaderCount > cluster.computeFailoverShare(self))) {
@@ -279,6 +297,19 @@ final class PlacementPolicy {
       }
     }
     return handovers;
+  }
+
+  /**
+   * During an outage a shard can move only between two busy servers, and each move adds the loads
+   * of its tasks. A server whose available cores vary would get it back every few seconds. See
+   * journal/growth.md.
+   */
+  private boolean isReturnHeldDown(
+      ClusterSnapshot cluster, ServerState self, int shard, ServerState peer, long nowNanos) {
+    return getHistory(peer).hasLedSince(shard, nowNanos - RETURN_HOLD_DOWN_NANOS)
+        && !cluster.listLeaderCandidates(shard).stream().allMatch(ServerState::canLead)
+        // One server cannot carry the load of three.
+        && 2 * self.getLeaderCount() <= 3 * cluster.computeFailoverShare(self);
   }
 
   private Handover planHandover(int shard, ServerState successor, long nowNanos) {

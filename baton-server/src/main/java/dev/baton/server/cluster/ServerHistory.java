@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.TaskType;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -21,6 +23,7 @@ final class ServerHistory {
   /** Outlasts nearly every call. Until then the server's replicas fall behind. */
   private static final long MAX_CONGESTION_NANOS = SECONDS.toNanos(25);
 
+  private final Map<Integer, Long> lastLedNanosByShard = new HashMap<>();
   private boolean canLead;
   private boolean hasLeaderLimit;
   private boolean isCongested;
@@ -58,6 +61,11 @@ final class ServerHistory {
       leaderCount = server.getLeaderCount();
       changedAtNanos = nowNanos;
     }
+    server
+        .status()
+        .getLeaderTermsMap()
+        .keySet()
+        .forEach(shard -> lastLedNanosByShard.put(shard, nowNanos));
     if (!server.status().getWorkersList().equals(workers)) {
       workers = server.status().getWorkersList();
       taskTypes =
@@ -84,6 +92,10 @@ final class ServerHistory {
   /** Returns whether the server's leader count or its ability to lead has changed. */
   boolean hasChangedSince(long sinceNanos) {
     return changedAtNanos - sinceNanos > 0;
+  }
+
+  boolean hasLedSince(int shard, long sinceNanos) {
+    return lastLedNanosByShard.getOrDefault(shard, sinceNanos) - sinceNanos > 0;
   }
 
   /** Returns the task types for which the server has a worker. */
