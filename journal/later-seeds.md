@@ -26,10 +26,31 @@ A seed's run changes with the core, so these numbers identify the findings, and 
 
 The author of these changes also narrowed the two checks.
 
-## Open
+## The last four seeds
 
-479930 fails `LeaderCompleteness`, and 577997 `ElectionSafety`. In both, a move was pending at the loss, and a replica with the other side's voters won an election just after the recovery.
-Their votes show the [known limit](lineage.md#limits) of copies from both sides of a move: the quorums were a, c and b, d in the first, and a, b, d and c, e, f in the second.
+All four were defects of the core. They are `RaftSimulation.REGRESSION_SEEDS`. A fix changes its seed's run, so each rule also has a scripted `FaultSequence`, a mutation and a test in `BranchQuorumTest`.
 
-725566 fails `SurvivingEntries` after a restore with confirmed disks. Probably one backup is of a disk that had just lost data, so that the simulated operator's confirmation was false.
-950069 fails `MoveLiveness`, and was not examined. No check was changed for these four.
+| Seed | Check | Sequence | Change |
+|---|---|---|---|
+| 479930 | `LeaderCompleteness` | **Acknowledged writes were lost.** The move from a, c, d to a, b, d had ended in the log but not in the membership. After the restore, d answered a with an old log, and then copied b's. b and d committed commands, and a and c then started a later branch. | A branch is committed only once a majority of the *assigned* voters has it, or has saved the commit of the joint entry. Both sides hold that assignment, so their quorums intersect. |
+| 577997 | `ElectionSafety` | The same with five voters: a, b, d and c, e, f each won term 4. | The leader of a branch also needs a majority of the assigned voters' votes. `ElectionSafety` had an exception for pending moves, which is gone. |
+| 725566 | `SurvivingEntries` | **A committed entry that a running voter held was lost.** One backup was of a disk that had just been rolled back, and the operator confirmed it. It elected a lagging voter, although the third had shown both its commit. | A confirmed replica elects no log, its own included, that ends before a commit which a voter has shown (`ConfirmationCheck`). Confirming an empty log now causes a branch too. |
+| 950069 | `MoveLiveness` | **A loss got no branch and no report.** The leader of term 13 was paused, and a successor elected. All other disks were erased, and joined with the first membership, which did not name it. It continued in term 13. A disk of term 14 then returned, and looked like the latest log. | A follower that knows of a loss without a branch answers with a `LossNotice`, and the leader steps down. An accepted loss is extended to the end of the next leader's log, as a possible one was. |
+
+Options for the first two:
+
+| Option | Verdict |
+|---|---|
+| A rejoin also waits for the target of a pending move | That target may be dead, and cancelling needs a leader. A disk that returns after the rejoin splits the voters anyway. |
+| Only the votes of the assigned majority | A voter that has not received the branch still elects the other side in the next term. The mutation of the commit rule shows that. |
+| The branch as a joint configuration with the assigned voters | It reuses the most code. But with a stale assignment the old voters are deleted meanwhile, and the shard never commits again. |
+| Sending the branch to a removed voter once a quorum holds it | Built first. It passed 67,288 seeds, and **failed 67289** (`RestoredPromise`): a replica that is no voter discards uncommitted entries when it rejoins, and so forgot its acknowledgement. |
+| **A removed voter stays a learner, and confirms the commit of the joint entry** | Chosen. It then refuses every log from before the move. |
+
+**Wrong guess:** that 725566 was only a false statement of the simulated operator. It was false, but the replicas had the evidence. If the holder of the commit stays unreachable, a false confirmation still loses it, as P7 says.
+
+**Not covered:** a `LossNotice` compares terms, so a surviving leader whose lineage has an earlier accepted loss of a later term does not get one from replicas with empty logs.
+
+The fix of 348479 now covers the same server too: a `Follower` belongs to a leader's name and lineage.
+
+`VotingTest.singleVoterElectsItselfAndCommitsAtItsSync` had a log with one voter and an assignment with three, which is an unrecorded move. It now assigns one.

@@ -2,8 +2,10 @@ package dev.baton.raft;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Collects the votes of one term (section 3.4).
@@ -57,18 +59,30 @@ final class Candidate implements Role {
   @Override
   public boolean poll() {
     Configuration configuration = state.log.getConfiguration();
-    if (configuration.hasQuorum(this::hasVote) && state.arePromisesSynced()) {
+    Configuration branchVoters = isBranchPending() ? state.getBranchVoters() : configuration;
+    Predicate<Predicate<String>> hasQuorums =
+        condition -> configuration.hasQuorum(condition) && branchVoters.hasQuorum(condition);
+    if (!state.confirmationCheck.admitsLog(state.log.getLastPosition())) {
+      state.becomeFollower();
+    } else if (hasQuorums.test(this::hasVote) && state.arePromisesSynced()) {
       var leader = new Leader(state);
       state.role = leader;
-      leader.startTerm(responsesByName);
-    } else if (!configuration.hasQuorum(this::isVotePossible)
+      leader.startTerm(responsesByName, mergeLossTerms());
+    } else if (!hasQuorums.test(this::isVotePossible)
         || sinceStart.hasReached(state.options.electionTimeoutMillis())) {
+      if (configuration.hasQuorum(this::isVotePossible)
+          && !branchVoters.hasQuorum(this::isVotePossible)) {
+        // Pre-votes ask no branch voter, so a successor that reaches them must campaign first.
+        state.sinceFailedLeadership.restart();
+      }
       state.becomeFollower();
-    } else if (canWinNextTerm(configuration)) {
+    } else if (state.arePromisesSynced() && hasQuorums.test(this::hasVoteOrPreVote)) {
       state.role = new Candidate(state);
     } else if (sinceRequest.isDue(state.options.retryIntervalMillis())) {
       sinceRequest.restart();
-      for (String name : configuration.listAllVoters()) {
+      var names = new LinkedHashSet<>(configuration.listAllVoters());
+      names.addAll(branchVoters.listAllVoters());
+      for (String name : names) {
         if (!state.isSelf(name) && !responsesByName.containsKey(name)) {
           state.sendMessage(name, new Message.VoteRequest(campaignId, state.log.getLastPosition()));
         }
@@ -77,9 +91,21 @@ final class Candidate implements Role {
     return true;
   }
 
-  private boolean canWinNextTerm(Configuration configuration) {
-    return state.arePromisesSynced()
-        && configuration.hasQuorum(name -> hasVote(name) || preVoterNames.contains(name));
+  /** Returns whether this replica, as the leader, would have to commit a branch. */
+  private boolean isBranchPending() {
+    return state.log.hasUncommittedBranch()
+        || !state.log.getLineage().lossTerms().covers(mergeLossTerms());
+  }
+
+  /** After a loss, every quorum has a voter that knows of it. See {@link Rejoiner}. */
+  private LossTerms mergeLossTerms() {
+    return responsesByName.values().stream()
+        .map(Message.VoteResponse::lossTerms)
+        .reduce(state.getHardState().lossTerms(), LossTerms::mergeWith);
+  }
+
+  private boolean hasVoteOrPreVote(String name) {
+    return hasVote(name) || preVoterNames.contains(name);
   }
 
   private boolean hasVote(String name) {

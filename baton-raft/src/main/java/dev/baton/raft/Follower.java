@@ -12,6 +12,7 @@ final class Follower implements Role {
   private final ReplicaLog log;
   private final Stopwatch sinceProbeRequest;
   private @Nullable String leaderName;
+  private Lineage leaderLineage = Lineage.EMPTY;
 
   /** Invariant: the log equals that of this term's leader up to this index. It may be unsynced. */
   private long matchIndex;
@@ -36,17 +37,20 @@ final class Follower implements Role {
   }
 
   /** After a loss a term is used again, and its former leader's indexes and rounds are void. */
-  boolean hasOtherLeader(String name) {
-    return leaderName != null && !leaderName.equals(name);
+  boolean hasOtherLeader(String name, Lineage lineage) {
+    return leaderName != null && !(leaderName.equals(name) && leaderLineage.equals(lineage));
   }
 
   /** Handles a message of the current term. */
   void handleMessage(String senderName, Message message) {
     Lineage lineage = message.committed().lineage();
     switch (message.body()) {
-      case Message.Append append -> handleAppend(senderName, append);
+      case Message.Append append -> {
+        recordLeader(senderName, lineage);
+        handleAppend(senderName, append);
+      }
       case Message.InstallSnapshot(Snapshot snapshot) -> {
-        leaderName = senderName;
+        recordLeader(senderName, lineage);
         state.installSnapshot(snapshot);
         matchIndex = Math.max(matchIndex, snapshot.position().index());
         isResponseDue = true;
@@ -93,8 +97,12 @@ final class Follower implements Role {
     }
   }
 
+  private void recordLeader(String name, Lineage lineage) {
+    leaderName = name;
+    leaderLineage = lineage;
+  }
+
   private void handleAppend(String senderName, Message.Append append) {
-    leaderName = senderName;
     isResponseDue |= append.readRound() > readRound;
     readRound = Math.max(readRound, append.readRound());
     if (!log.coversPosition(append.previous())) {
@@ -143,7 +151,8 @@ final class Follower implements Role {
     boolean isVoteAvailable = votedFor == null || votedFor.equals(candidateName);
     boolean isLogCurrent =
         !request.lastPosition().isBefore(log.getLastPosition())
-            && !lineage.excludes(log.getCommittedPosition());
+            && !lineage.excludes(log.getCommittedPosition())
+            && state.confirmationCheck.admitsLog(request.lastPosition());
     var response =
         new Message.VoteResponse(
             request.campaignId(),

@@ -32,7 +32,7 @@ final class Leader implements Role {
   }
 
   /** Appends the first entry. Replication to each voter starts where its vote says its log ends. */
-  void startTerm(Map<String, Message.VoteResponse> votesByName) {
+  void startTerm(Map<String, Message.VoteResponse> votesByName, LossTerms lossTerms) {
     replicators.updateMembers(List.of());
     for (Replicator replicator : replicators.listReplicators()) {
       Message.VoteResponse vote = votesByName.get(replicator.name);
@@ -41,25 +41,22 @@ final class Leader implements Role {
       }
     }
     commitPreviousTerm(votesByName);
-    log.appendEntry(
-        state.getTerm(), log.getConfiguration().withLineage(chooseLineage(votesByName)));
+    log.appendEntry(state.getTerm(), log.getConfiguration().withLineage(chooseLineage(lossTerms)));
     state.reportLeader();
     reportElectionIfDue();
   }
 
-  /** After a loss, every quorum has a voter that knows of it. See {@link Rejoiner}. */
-  private Lineage chooseLineage(Map<String, Message.VoteResponse> votesByName) {
-    LossTerms lossTerms =
-        votesByName.values().stream()
-            .map(Message.VoteResponse::lossTerms)
-            .reduce(state.getHardState().lossTerms(), LossTerms::mergeWith);
+  private Lineage chooseLineage(LossTerms lossTerms) {
     Lineage lineage = log.getLineage();
     if (lineage.branches().isEmpty()) {
       return log.createBranch(lossTerms);
     }
+    // This log can end after the target of the rejoin, if that did not know this voter.
+    long lastTerm = log.getLastPosition().term();
+    if (lossTerms.acceptedTerm() > lineage.lossTerms().acceptedTerm()) {
+      lossTerms = lossTerms.mergeWith(new LossTerms(lastTerm, 0, 0));
+    }
     if (lossTerms.possibleTerm() > lineage.lossTerms().possibleTerm()) {
-      // This log can end after the target of the rejoin, if that did not know this voter.
-      long lastTerm = log.getLastPosition().term();
       boolean isRollback = lossTerms.rollbackTerm() > lineage.lossTerms().rollbackTerm();
       lossTerms = lossTerms.mergeWith(new LossTerms(0, lastTerm, 0, isRollback ? lastTerm : 0));
     }
@@ -68,7 +65,7 @@ final class Leader implements Role {
 
   /** Proposals wait for the commit of the branch, so that each of them proves that commit. */
   private void reportElectionIfDue() {
-    if (!isElectionReported && log.getLineage().getLastBranchIndex() <= log.getCommitIndex()) {
+    if (!isElectionReported && !log.hasUncommittedBranch()) {
       isElectionReported = true;
       state.server.events.add(
           new Event.Elected(
@@ -163,12 +160,21 @@ final class Leader implements Role {
       case Message.AppendResponse response -> replicator.handleResponse(response);
       case Message.AppendRejection rejection -> replicator.handleRejection(rejection);
       case Message.ReadRequest(long readId) -> handleReadRequest(replicator, readId);
+      case Message.LossNotice(LossTerms lossTerms) -> {
+        // Its votes now carry the loss too, so that the next leader starts a branch.
+        state.saveHardState(state.getHardState().withLoss(lossTerms));
+        state.becomeFollower();
+      }
       default -> {} // A late message for an earlier role.
     }
   }
 
   @Override
   public boolean poll() {
+    if (log.hasUncommittedBranch()) {
+      state.commitEntries(log.findLastFinishedJointIndex());
+      replicators.updateMembers(state.getBranchVoters().listAllVoters());
+    }
     advanceCommitIndex();
     reportElectionIfDue();
     state.reads.sendRequestIfDue(
@@ -185,7 +191,10 @@ final class Leader implements Role {
     }
     needsTick |= transfer.poll();
     // Check-quorum (section 6.2).
-    boolean hasQuorum = log.getConfiguration().hasQuorum(replicators::isActive);
+    boolean hasQuorum =
+        log.getConfiguration().hasQuorum(replicators::isActive)
+            && (!log.hasUncommittedBranch()
+                || state.getBranchVoters().hasQuorum(replicators::isActive));
     sinceQuorumLoss.setRunning(!hasQuorum);
     if (sinceQuorumLoss.hasReached(state.options.failureTimeoutMillis())) {
       state.sinceFailedLeadership.restart();
@@ -219,8 +228,34 @@ final class Leader implements Role {
     long index = Math.min(quorumIndex, log.getSyncedIndex());
     // An entry of an earlier term can be replaced even if a quorum holds it (section 3.6.2).
     if (index >= firstIndex) {
+      if (log.hasUncommittedBranch()) {
+        if (!areBranchVotersCurrent(index)) {
+          return;
+        }
+        replicators.updateMembers(List.of());
+      }
       state.commitEntries(index);
       uncommittedEntries.releaseEntries(index);
     }
+  }
+
+  /**
+   * Returns whether a majority of the {@link ReplicaState#getBranchVoters} can no longer elect a
+   * log from before an unrecorded move. One that the move has removed is a learner, which receives
+   * no uncommitted branch, so its saved commit of the joint configuration counts instead.
+   */
+  private boolean areBranchVotersCurrent(long quorumIndex) {
+    return state
+        .getBranchVoters()
+        .hasQuorum(
+            name -> {
+              if (state.isSelf(name)) {
+                return true;
+              }
+              Replicator replicator = replicators.getReplicator(name);
+              return log.getConfiguration().containsVoter(name)
+                  ? replicator.getMatchIndex() >= quorumIndex
+                  : replicator.getConfirmedCommitIndex() >= log.getCommitIndex();
+            });
   }
 }

@@ -43,6 +43,9 @@ public record Message(int shard, long term, LineagePosition committed, Body body
    */
   public record AppendRejection(long generation, LogPosition hint) implements Body {}
 
+  /** Answers a leader whose lineage has no branch for the sender's {@code lossTerms}. */
+  public record LossNotice(LossTerms lossTerms) implements Body {}
+
   /**
    * The sender suspects its leader or has none. It is a pre-vote for any replica whose log is not
    * before {@code lastPosition}.

@@ -17,6 +17,7 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
     if (state.divergenceDetector.recordMessage(senderName, message)) {
       return;
     }
+    state.confirmationCheck.recordMessage(senderName, message);
     if (body instanceof Message.RejoinBody) {
       dispatchRejoinMessage(senderName, message);
       return;
@@ -26,7 +27,8 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
       return;
     }
     if (state.role instanceof Rejoiner rejoiner) {
-      if (body instanceof Message.Suspicion suspicion && suspicion.isVoter()) {
+      if (body instanceof Message.VoteRequest
+          || (body instanceof Message.Suspicion suspicion && suspicion.isVoter())) {
         rejoiner.recordVoter(senderName);
       }
       refuseVote(senderName, message);
@@ -75,8 +77,15 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
           state.shard,
           state.getTerm());
       if (state.role instanceof Candidate
-          || (state.role instanceof Follower follower && follower.hasOtherLeader(senderName))) {
+          || (state.role instanceof Follower follower
+              && follower.hasOtherLeader(senderName, message.committed().lineage()))) {
         state.becomeFollower();
+      }
+      LossTerms lossTerms = state.getHardState().lossTerms();
+      if (!message.committed().lineage().lossTerms().covers(lossTerms)) {
+        // The leader may be from before the loss, and a lost disk may hold a later term than its.
+        state.sendMessage(senderName, new Message.LossNotice(lossTerms));
+        return;
       }
     }
     if (state.role instanceof Follower follower) {

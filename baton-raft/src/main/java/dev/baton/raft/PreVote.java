@@ -125,6 +125,7 @@ final class PreVote {
   private boolean isElectable() {
     return state.isVoter()
         && sinceStart.hasReached(backoffMillis)
+        && state.confirmationCheck.admitsLog(log.getLastPosition())
         && log.getConfiguration().hasQuorum(name -> state.isSelf(name) || hasPreVote(name));
   }
 

@@ -121,12 +121,13 @@ public final class Replica {
 
   /**
    * Records that only an operator's statement made the log current. The next leader that this
-   * replica votes for starts a branch, so that a wrong statement cannot mix two logs.
+   * replica follows starts a branch, so that a wrong statement cannot mix two logs.
    */
   public void recordDiskConfirmation() {
     markChanged();
-    long lastTerm = state.log.getLastPosition().term();
+    long lastTerm = Math.max(state.log.getLastPosition().term(), 1);
     state.saveHardState(state.getHardState().withLoss(new LossTerms(0, 0, lastTerm)));
+    state.confirmationCheck.start();
   }
 
   /**

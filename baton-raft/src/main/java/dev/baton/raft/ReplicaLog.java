@@ -78,6 +78,10 @@ final class ReplicaLog {
     return new LineagePosition(getLineage(), getLastPosition());
   }
 
+  boolean hasUncommittedBranch() {
+    return getLineage().getLastBranchIndex() > commitIndex;
+  }
+
   /** Returns the lineage with a branch that starts at the next entry. */
   Lineage createBranch(LossTerms lossTerms) {
     var branch =
@@ -154,6 +158,23 @@ final class ReplicaLog {
 
   List<Entry> listChangesAfter(long index) {
     return configurations.listChangesAfter(index);
+  }
+
+  /**
+   * Returns the last joint entry after the commit index that a final one follows, or 0. It is
+   * committed, because a leader appends the final entry only then.
+   */
+  long findLastFinishedJointIndex() {
+    long jointIndex = 0;
+    long finishedIndex = 0;
+    for (Entry change : listChangesAfter(commitIndex)) {
+      if (((Configuration) change.payload()).isJoint()) {
+        jointIndex = change.index();
+      } else {
+        finishedIndex = jointIndex;
+      }
+    }
+    return finishedIndex;
   }
 
   boolean hasCommittedChangeAfter(long index) {

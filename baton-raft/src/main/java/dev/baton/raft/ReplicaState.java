@@ -23,6 +23,7 @@ final class ReplicaState {
   final DivergenceDetector divergenceDetector;
   final MissedBranch missedBranch;
   final StartCheck startCheck;
+  final ConfirmationCheck confirmationCheck;
 
   /** Runs from the last time that this replica led, and its followers did not answer. */
   final Stopwatch sinceFailedLeadership;
@@ -69,6 +70,7 @@ final class ReplicaState {
     sinceFailedLeadership = new Stopwatch(server);
     divergenceDetector = new DivergenceDetector(this);
     missedBranch = new MissedBranch(this);
+    confirmationCheck = new ConfirmationCheck(this);
     if (hardState.commitIndex() > log.getLastIndex()) {
       // The caller has cut a damaged log. After an accepted loss, other entries get those indexes.
       saveHardState(hardState.withCommitIndex(log.getLastIndex()));
@@ -126,6 +128,18 @@ final class ReplicaState {
     return log.getConfiguration().containsVoter(server.name);
   }
 
+  /**
+   * Returns the voters that must elect and follow the leader of a branch, besides those of the log.
+   * After a loss, some logs can include an unrecorded move and others lack it. Their quorums do not
+   * intersect, but both hold the assignment from before that move.
+   */
+  Configuration getBranchVoters() {
+    boolean holdsAssignment =
+        assignment.position().index() <= log.getLastIndex()
+            && !log.getLineage().excludes(assignment.getLineagePosition());
+    return holdsAssignment ? new Configuration(assignment.voterNames()) : log.getConfiguration();
+  }
+
   Message.Suspicion createSuspicion() {
     return new Message.Suspicion(log.getLastPosition(), isVoter(), hasState, priority);
   }
@@ -170,6 +184,7 @@ final class ReplicaState {
   /** Commits the entries up to {@code index}, which must equal those of the committed log. */
   void commitEntries(long index) {
     log.advanceCommitIndex(index);
+    confirmationCheck.recordCommit();
     if (log.hasCommittedChangeAfter(hardState.commitIndex())) {
       saveHardState(hardState.withCommitIndex(log.getCommitIndex()));
     }

@@ -216,6 +216,7 @@ class VotingTest {
     var voters = new Configuration(List.of("a")).withLineage(ScriptedReplica.LINEAGE);
     var single =
         new ScriptedReplica(RaftOptions.DEFAULT, 0, ScriptedReplica.createStoredLog(voters, 1, 1));
+    single.replica.updateAssignment(Assignment.createInitial(voters.voterNames()));
     single.completeSync();
     single.proposeEntries(1);
     assertThat(single.getStatus().commitIndex()).isEqualTo(1);

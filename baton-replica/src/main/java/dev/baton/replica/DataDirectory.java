@@ -97,6 +97,10 @@ final class DataDirectory implements Closeable {
     return root.resolve("checkpoints");
   }
 
+  Path getGenerationFile() {
+    return root.resolve("generations");
+  }
+
   Path getLogDirectory() {
     return root.resolve(LOG_DIRECTORY_NAME);
   }

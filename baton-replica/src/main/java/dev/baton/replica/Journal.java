@@ -10,6 +10,7 @@ import dev.baton.replica.backup.BackupService;
 import dev.baton.replica.catchup.CopyScheduler;
 import dev.baton.replica.catchup.CopyVerification;
 import dev.baton.replica.raft.BacklogScheduler;
+import dev.baton.replica.raft.MarkerGenerations;
 import dev.baton.replica.raft.RaftLoop;
 import dev.baton.replica.raft.ReplicaContext;
 import dev.baton.replica.rpc.RpcDispatcher;
@@ -112,6 +113,13 @@ public final class Journal implements AutoCloseable {
     if (Files.exists(BOOT_ID_FILE)) {
       marker.recordBootId(Files.readAllLines(BOOT_ID_FILE).getFirst(), options.shardCount());
     }
+    var generations =
+        new MarkerGenerations(
+            options.nodeName(),
+            marker,
+            options.shardCount(),
+            dataDirectory.getGenerationFile(),
+            System::currentTimeMillis);
     SegmentStore segmentStore =
         resources.register(
             segmentStoreDecorator.apply(new FileSegmentStore(dataDirectory.getLogDirectory())));
@@ -135,13 +143,15 @@ public final class Journal implements AutoCloseable {
     resources.register(blockingExecutor::close);
     eraser = new PayloadEraser(sharedLog, replicas.values());
     dispatcher = new RpcDispatcher(transport);
-    raftLoop = resources.register(new RaftLoop(options.nodeName(), sharedLog, transport));
+    raftLoop =
+        resources.register(new RaftLoop(options.nodeName(), sharedLog, generations, transport));
     resources
         .register(new PeriodicTasks("journal-maintenance"))
         .scheduleTask(MAINTENANCE_INTERVAL, this::runMaintenance);
     // On a thread of their own, because they wait for the disk.
     PeriodicTasks fileTasks = resources.register(new PeriodicTasks("log-maintenance"));
     scheduleFileTask(fileTasks, MAINTENANCE_INTERVAL, this::reclaimSegments);
+    scheduleFileTask(fileTasks, MAINTENANCE_INTERVAL, generations::syncTable);
     scheduleFileTask(fileTasks, BOUNDS_SYNC_INTERVAL, sharedLog::syncBounds);
     scheduleFileTask(
         fileTasks, SEGMENT_VERIFICATION_INTERVAL, sharedLog.getRepairer()::verifyNextSegment);

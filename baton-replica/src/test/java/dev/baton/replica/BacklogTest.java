@@ -13,6 +13,7 @@ import dev.baton.raft.LineagePosition;
 import dev.baton.raft.LogPosition;
 import dev.baton.raft.Message;
 import dev.baton.replica.catchup.StateProgress;
+import dev.baton.replica.format.RaftGenerations;
 import dev.baton.replica.raft.BacklogScheduler;
 import dev.baton.replica.raft.EnvelopeCodec;
 import dev.baton.replica.raft.EnvelopeSender;
@@ -297,7 +298,8 @@ class BacklogTest extends ClusterTestBase {
                 Lane.REPLICATION,
                 0,
                 EnvelopeSender.SERVICE_ID,
-                EnvelopeCodec.encodeEnvelope(envelope, messages),
+                EnvelopeCodec.encodeEnvelope(
+                    envelope, messages, RaftGenerations.getDefaultInstance()),
                 TIMEOUT)
             .join();
 

@@ -8,6 +8,7 @@ import dev.baton.raft.Envelope;
 import dev.baton.raft.LineagePosition;
 import dev.baton.raft.LogPosition;
 import dev.baton.raft.Message;
+import dev.baton.replica.format.RaftGenerations;
 import dev.baton.replica.raft.EnvelopeCodec;
 import dev.baton.replica.raft.EnvelopeSender;
 import dev.baton.replica.rpc.RpcMethod;
@@ -98,6 +99,7 @@ class DiskFaultTest extends ClusterTestBase {
         EnvelopeSender.SERVICE_ID,
         (senderName, bytes) -> {
           EnvelopeCodec.decodeEnvelope(senderName, "x", bytes)
+              .envelope()
               .messages()
               .forEach(message -> responses.add(message.body()));
           return CompletableFuture.completedFuture(ByteString.EMPTY);
@@ -106,7 +108,9 @@ class DiskFaultTest extends ClusterTestBase {
     List<Message> messages = List.of(new Message(0, 1000, LineagePosition.EMPTY, request));
     ByteString envelope =
         EnvelopeCodec.encodeEnvelope(
-            new Envelope("x", node.name, 1, 1, 0, null, 0, messages), messages);
+            new Envelope("x", node.name, 1, 1, 0, null, 0, messages),
+            messages,
+            RaftGenerations.getDefaultInstance());
     node.disk.setFull(true);
     cluster.commitValues(5);
 

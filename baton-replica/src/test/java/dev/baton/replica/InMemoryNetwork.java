@@ -195,12 +195,15 @@ final class InMemoryNetwork implements AutoCloseable {
       if (currentFilter == null) {
         return bytes;
       }
-      Envelope envelope = EnvelopeCodec.decodeEnvelope(localName, nodeName, bytes);
+      EnvelopeCodec.DecodedEnvelope decoded =
+          EnvelopeCodec.decodeEnvelope(localName, nodeName, bytes);
+      Envelope envelope = decoded.envelope();
       return EnvelopeCodec.encodeEnvelope(
           envelope,
           envelope.messages().stream()
               .filter(message -> currentFilter.allowsMessage(localName, nodeName, message.body()))
-              .toList());
+              .toList(),
+          decoded.generations());
     }
 
     private void deliverMessage(String peerName, CompletableFuture<?> response, Runnable delivery) {

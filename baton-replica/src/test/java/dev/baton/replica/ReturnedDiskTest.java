@@ -6,7 +6,6 @@ import static dev.baton.replica.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.storage.file.FileOperations;
-import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -258,12 +257,13 @@ class ReturnedDiskTest extends ClusterTestBase {
         .until(
             () ->
                 !cluster.hasLeader()
+                    && cluster.getNode("a").replica.listConflictingNames().equals(List.of("c"))
                     && NODE_NAMES.stream()
                         .noneMatch(name -> cluster.getNode(name).replica.hasState()));
     cluster.crashNode("c");
 
     awaitCondition().failFast(cluster::hasLeader).during(Duration.ofSeconds(5)).until(() -> true);
-    assertThat(cluster.getNode("a").replica.listConflictingNames()).containsExactly("c");
+    assertThat(lostNames).noneMatch(name -> cluster.getNode(name).replica.hasJoined());
     for (String name : lostNames) {
       cluster.cutPower(List.of(name));
       FileOperations.deleteDirectory(cluster.getDataDirectory(name));
@@ -296,24 +296,48 @@ class ReturnedDiskTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure("T-replaced-machine")
   void formsNoQuorumWithReplacedMachineWhoseOnlyPeerHasMissedWrites() throws IOException {
-    cluster.crashNode("a");
-    Files.move(cluster.getDataDirectory("a"), root.resolve("a-original"));
-    Files.move(root.resolve("a-marker"), root.resolve("a-original-marker"));
-    cluster.startNode("a");
-    cluster.assertNoLoss("a");
-    cluster.crashNode("c");
-    cluster.commitValues(1);
-    cluster.cutPower(List.of("a"));
-    cluster.crashNode("b");
+    replaceMachine();
+    commitWithoutThirdNodeAndStopAll();
 
     startWithOriginalDiskAndMarker();
     cluster.startNode("c");
 
-    // Both wait 3 s for the silent voter before they elect a leader.
-    awaitCondition().pollDelay(ELECTION_WINDOW.multipliedBy(3)).until(() -> true);
-    assertThat(cluster.hasLeader()).isFalse();
+    assertNoLeaderUntilSecondNodeReturns();
+  }
+
+  @Test
+  void formsNoQuorumOfReplacedMachineAndPeerThatWasReplacedLater() throws IOException {
+    replaceMachine();
+    cluster.cutPower(List.of("c"));
+    FileOperations.deleteDirectory(cluster.getDataDirectory("c"));
+    cluster.startNode("c");
+    cluster.assertNoLoss("c");
+    commitWithoutThirdNodeAndStopAll();
+
+    startWithOriginalDiskAndMarker();
+    cluster.startNode("c");
+
+    assertNoLeaderUntilSecondNodeReturns();
+  }
+
+  @Test
+  void formsNoQuorumOfReplacedMachineAndRebootedPeerWithConfirmedDisk() throws IOException {
+    replaceMachine();
+    awaitCondition()
+        .until(
+            () ->
+                Files.mismatch(
+                        cluster.getDataDirectory("c").resolve("generations"),
+                        root.resolve("c-marker/c@test.marker.generations"))
+                    < 0);
+    commitWithoutThirdNodeAndStopAll();
+    FileOperations.deleteDirectory(root.resolve("c-marker"));
+
+    startWithOriginalDiskAndMarker();
+    cluster.startNodeWithConfirmedDisk("c");
+
+    assertNoLeaderUntilSecondNodeReturns();
   }
 
   @Test
@@ -351,6 +375,30 @@ class ReturnedDiskTest extends ClusterTestBase {
     cluster.network.reconnectNode("a");
 
     assertDiskIsReplaced(expectedValues);
+  }
+
+  private void replaceMachine() throws IOException {
+    cluster.crashNode("a");
+    Files.move(cluster.getDataDirectory("a"), root.resolve("a-original"));
+    Files.move(root.resolve("a-marker"), root.resolve("a-original-marker"));
+    cluster.startNode("a");
+    cluster.assertNoLoss("a");
+  }
+
+  private void commitWithoutThirdNodeAndStopAll() throws IOException {
+    cluster.crashNode("c");
+    cluster.commitValues(1);
+    cluster.cutPower(List.of("a"));
+    cluster.crashNode("b");
+  }
+
+  private void assertNoLeaderUntilSecondNodeReturns() throws IOException {
+    // Two replicas wait 3 s for the silent voter before they elect a leader.
+    awaitCondition().pollDelay(ELECTION_WINDOW.multipliedBy(3)).until(() -> true);
+    assertThat(cluster.hasLeader()).isFalse();
+    cluster.startNode("b");
+    cluster.commitValues(1);
+    cluster.assertNoLossOnAnyNode();
   }
 
   private void commitNewWrites() {

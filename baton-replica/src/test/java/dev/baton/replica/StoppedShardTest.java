@@ -12,6 +12,7 @@ import dev.baton.raft.Envelope;
 import dev.baton.raft.LineagePosition;
 import dev.baton.raft.LogPosition;
 import dev.baton.raft.Message;
+import dev.baton.replica.format.RaftGenerations;
 import dev.baton.replica.raft.EnvelopeCodec;
 import dev.baton.replica.raft.EnvelopeSender;
 import dev.baton.transport.Lane;
@@ -158,7 +159,7 @@ class StoppedShardTest {
         Lane.CONTROL,
         0,
         EnvelopeSender.SERVICE_ID,
-        EnvelopeCodec.encodeEnvelope(envelope, messages));
+        EnvelopeCodec.encodeEnvelope(envelope, messages, RaftGenerations.getDefaultInstance()));
   }
 
   private void assertFirstShardCommitsWithoutRestart() {

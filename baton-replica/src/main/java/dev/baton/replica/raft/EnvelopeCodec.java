@@ -16,6 +16,7 @@ import dev.baton.raft.Snapshot;
 import dev.baton.replica.format.RaftClaims;
 import dev.baton.replica.format.RaftEntry;
 import dev.baton.replica.format.RaftEnvelope;
+import dev.baton.replica.format.RaftGenerations;
 import dev.baton.replica.format.RaftLossTerms;
 import dev.baton.replica.format.RaftMessage;
 import dev.baton.replica.format.RaftPosition;
@@ -30,10 +31,15 @@ import java.util.List;
 public final class EnvelopeCodec {
   private EnvelopeCodec() {}
 
+  /** An envelope, and the marker generations that its sender knows. */
+  public record DecodedEnvelope(Envelope envelope, RaftGenerations generations) {}
+
   /** Encodes the header of {@code envelope} with {@code messages}. The result shares payloads. */
-  public static ByteString encodeEnvelope(Envelope envelope, List<Message> messages) {
+  public static ByteString encodeEnvelope(
+      Envelope envelope, List<Message> messages, RaftGenerations generations) {
     RaftEnvelope.Builder header =
         RaftEnvelope.newBuilder()
+            .setGenerations(generations)
             .setIncarnation(envelope.incarnation())
             .setSequence(envelope.sequence())
             .setEchoedSequence(envelope.echoedSequence())
@@ -63,7 +69,8 @@ public final class EnvelopeCodec {
   }
 
   /** Throws a {@link RuntimeException} if {@code bytes} is malformed. */
-  public static Envelope decodeEnvelope(String senderName, String recipientName, ByteString bytes) {
+  public static DecodedEnvelope decodeEnvelope(
+      String senderName, String recipientName, ByteString bytes) {
     int headerBytes = Ints.fromByteArray(bytes.substring(0, Integer.BYTES).toByteArray());
     RaftEnvelope header =
         PeerMessages.parseMessage(
@@ -81,17 +88,19 @@ public final class EnvelopeCodec {
               decodeBody(message, payloads)));
     }
     RaftClaims claims = header.getClaims();
-    return new Envelope(
-        senderName,
-        recipientName,
-        header.getIncarnation(),
-        header.getSequence(),
-        header.getEchoedSequence(),
-        header.hasClaims()
-            ? new Envelope.Claims(claims.getVersion(), claims.getTermByShardMap())
-            : null,
-        header.getEchoedClaimsVersion(),
-        messages);
+    var envelope =
+        new Envelope(
+            senderName,
+            recipientName,
+            header.getIncarnation(),
+            header.getSequence(),
+            header.getEchoedSequence(),
+            header.hasClaims()
+                ? new Envelope.Claims(claims.getVersion(), claims.getTermByShardMap())
+                : null,
+            header.getEchoedClaimsVersion(),
+            messages);
+    return new DecodedEnvelope(envelope, header.getGenerations());
   }
 
   private static RaftMessage.Builder encodeBody(Message.Body body, List<ByteString> payloads) {
@@ -150,6 +159,8 @@ public final class EnvelopeCodec {
               .setGranted(isGranted)
               .setLossTerms(encodeLossTerms(lossTerms))
               .setPosition(encodePosition(lastPosition));
+      case Message.LossNotice(LossTerms lossTerms) ->
+          message.setType(RaftMessage.Type.LOSS_NOTICE).setLossTerms(encodeLossTerms(lossTerms));
       case Message.TimeoutNow(long lastIndex) ->
           message.setType(RaftMessage.Type.TIMEOUT_NOW).setId(lastIndex);
       case Message.ReadRequest(long id) -> message.setType(RaftMessage.Type.READ_REQUEST).setId(id);
@@ -226,6 +237,7 @@ public final class EnvelopeCodec {
       case VOTE_RESPONSE ->
           new Message.VoteResponse(
               id, message.getGranted(), position, decodeLossTerms(message.getLossTerms()));
+      case LOSS_NOTICE -> new Message.LossNotice(decodeLossTerms(message.getLossTerms()));
       case TIMEOUT_NOW -> new Message.TimeoutNow(id);
       case READ_REQUEST -> new Message.ReadRequest(id);
       case READ_RESPONSE -> new Message.ReadResponse(id, message.getReadIndex());

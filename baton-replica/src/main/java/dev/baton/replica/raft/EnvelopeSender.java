@@ -33,10 +33,13 @@ public final class EnvelopeSender {
   }
 
   private final PeerTransport transport;
+  private final MarkerGenerations generations;
   private final long heartbeatIntervalMillis;
   private final Map<String, Link> linksByPeer = new HashMap<>();
 
-  EnvelopeSender(PeerTransport transport, long heartbeatIntervalMillis) {
+  EnvelopeSender(
+      PeerTransport transport, MarkerGenerations generations, long heartbeatIntervalMillis) {
+    this.generations = generations;
     this.transport = transport;
     this.heartbeatIntervalMillis = heartbeatIntervalMillis;
   }
@@ -103,12 +106,18 @@ public final class EnvelopeSender {
   }
 
   private void sendPart(Envelope envelope, Lane lane, int orderingKey, List<Message> messages) {
-
+    boolean answersRejoin =
+        lane == Lane.CONTROL
+            && messages.stream()
+                .anyMatch(message -> message.body() instanceof Message.PositionAnswer);
     transport.sendMessage(
         envelope.recipientName(),
         lane,
         orderingKey,
         SERVICE_ID,
-        EnvelopeCodec.encodeEnvelope(envelope, messages));
+        EnvelopeCodec.encodeEnvelope(
+            envelope,
+            messages,
+            generations.describeGenerations(envelope.recipientName(), answersRejoin)));
   }
 }

@@ -1,7 +1,9 @@
 package dev.baton.replica.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.baton.raft.Assignment;
@@ -14,9 +16,12 @@ import dev.baton.raft.Replica;
 import dev.baton.raft.Snapshot;
 import dev.baton.raft.StoredLog;
 import dev.baton.raft.Write;
+import dev.baton.replica.format.RaftGenerations;
 import dev.baton.storage.log.SharedLog;
 import dev.baton.transport.PeerTransport;
 import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
@@ -65,6 +70,7 @@ public final class RaftLoop implements Executor, Closeable {
   private final String nodeName;
   private final SharedLog log;
   private final PeerTransport transport;
+  private final MarkerGenerations generations;
   private final EnvelopeSender sender;
   private final BatchWriter writer;
   private final PassSchedule schedule = new PassSchedule();
@@ -72,6 +78,7 @@ public final class RaftLoop implements Executor, Closeable {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Map<Integer, RaftNode> nodesByShard = new HashMap<>();
   private final Set<String> failedPeerNames = new HashSet<>();
+  private final RateLimiter errorLogLimiter = RateLimiter.create(/* permitsPerSecond= */ 0.1);
   private final Thread thread;
 
   private RaftServer server;
@@ -82,17 +89,21 @@ public final class RaftLoop implements Executor, Closeable {
   // A server whose disk has stalled is silent, so that no election waits for its vote.
   private boolean isDiskStalled;
 
+  private boolean isRenewingMarker;
+
   // False while the thread runs a pass or waits for its interval, after which it polls the queue.
   private volatile boolean needsWakeUp;
 
   private volatile boolean isClosed;
 
-  public RaftLoop(String nodeName, SharedLog log, PeerTransport transport) {
+  public RaftLoop(
+      String nodeName, SharedLog log, MarkerGenerations generations, PeerTransport transport) {
     this.nodeName = nodeName;
     this.log = log;
+    this.generations = generations;
     this.transport = transport;
     server = createServer(nodeName);
-    sender = new EnvelopeSender(transport, OPTIONS.heartbeatIntervalMillis());
+    sender = new EnvelopeSender(transport, generations, OPTIONS.heartbeatIntervalMillis());
     writer =
         new BatchWriter(log, this, batchId -> server.completeSync(batchId), this::failAllNodes);
     thread = Thread.ofPlatform().name("raft").daemon().unstarted(this::runUntilClosed);
@@ -135,6 +146,10 @@ public final class RaftLoop implements Executor, Closeable {
   }
 
   Replica addNode(RaftNode node, StoredLog storedLog, Snapshot store, Assignment assignment) {
+    checkState(
+        !isRenewingMarker && (!storedLog.isCurrent() || hasJoinedLog(node.getShard())),
+        "The marker was revoked during the start of shard=%s",
+        node.getShard());
     Replica replica =
         server.addReplica(node.getShard(), storedLog, store, assignment, getNowMillis());
     nodesByShard.put(node.getShard(), node);
@@ -189,18 +204,61 @@ public final class RaftLoop implements Executor, Closeable {
   private CompletableFuture<ByteString> enqueueEnvelope(String senderName, ByteString bytes) {
     // To Raft, an envelope over the limit is lost.
     if (queuedBytes.get() < MAX_QUEUED_BYTES) {
-      Envelope envelope = EnvelopeCodec.decodeEnvelope(senderName, nodeName, bytes);
+      EnvelopeCodec.DecodedEnvelope decoded =
+          EnvelopeCodec.decodeEnvelope(senderName, nodeName, bytes);
+      Envelope envelope = decoded.envelope();
       int sizeBytes = bytes.size();
       queuedBytes.addAndGet(sizeBytes);
       boolean isHeartbeat = envelope.messages().isEmpty() && envelope.claims() == null;
       enqueueInput(
           () -> {
             queuedBytes.addAndGet(-sizeBytes);
-            receiveEnvelope(envelope);
+            if (admitEnvelope(senderName, decoded.generations())) {
+              receiveEnvelope(envelope);
+            }
           },
           () -> !isHeartbeat);
     }
     return EMPTY_REPLY;
+  }
+
+  private boolean hasJoinedLog(int shard) {
+    try {
+      return log.getShardLog(shard).hasJoined();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns false if the sender's machine, or this one, has been replaced. */
+  private boolean admitEnvelope(String senderName, RaftGenerations senderGenerations) {
+    try {
+      return generations.recordEnvelope(senderName, senderGenerations);
+    } catch (IOException e) {
+      if (errorLogLimiter.tryAcquire()) {
+        logger.error("Ignoring node={}, because its generation cannot be saved", senderName, e);
+      }
+      return false;
+    }
+  }
+
+  /** Stops every replica, and renews the marker once no pending write can record a join. */
+  private void startMarkerRenewal() {
+    logger.warn(
+        "Another machine has run as node={} since this one's marker was created. Every shard asks its peers before it votes again.",
+        nodeName);
+    isRenewingMarker = true;
+    failAllNodes(new IOException("The marker is revoked"));
+    var _ = awaitWrites().thenRun(() -> execute(this::finishMarkerRenewal));
+  }
+
+  private void finishMarkerRenewal() {
+    try {
+      generations.renewMarker();
+      isRenewingMarker = false;
+    } catch (IOException e) {
+      logger.error("Cannot renew the marker. No replica runs until this server restarts.", e);
+    }
   }
 
   private void receiveEnvelope(Envelope envelope) {
@@ -260,6 +318,9 @@ public final class RaftLoop implements Executor, Closeable {
   private void runTick() {
     long nowMillis = getNowMillis();
     isDiskStalled = log.isStalled();
+    if (generations.isReplaced() && !isRenewingMarker) {
+      startMarkerRenewal();
+    }
     sender.getPeerNames().forEach(name -> server.setPaused(name, transport.isPaused(name)));
     server.tick(nowMillis);
     sender.getPeerNames().forEach(this::logPeerHealth);

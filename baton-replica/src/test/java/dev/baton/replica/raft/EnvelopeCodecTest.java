@@ -14,6 +14,7 @@ import dev.baton.raft.LogPosition;
 import dev.baton.raft.LossTerms;
 import dev.baton.raft.Message;
 import dev.baton.raft.Snapshot;
+import dev.baton.replica.format.RaftGenerations;
 import dev.baton.storage.log.EntryPayload;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ class EnvelopeCodecTest {
             new Message.ReadResponse(5, 6),
             new Message.LineageQuery(5),
             new Message.LineageAnswer(5),
+            new Message.LossNotice(new LossTerms(1, 2, 3, 4)),
             new Message.PositionQuery(5),
             new Message.PositionAnswer(
                 5,
@@ -70,14 +72,16 @@ class EnvelopeCodecTest {
         bodies.stream().map(body -> new Message(8, 9, COMMITTED, body)).toList();
     var envelope =
         new Envelope("a", "b", 1, 2, 3, new Envelope.Claims(4, Map.of(8, 9L)), 5, messages);
+    RaftGenerations generations = RaftGenerations.newBuilder().setSender(6).setRecipient(7).build();
 
     assertThat(
             EnvelopeCodec.decodeEnvelope(
-                "a", "b", EnvelopeCodec.encodeEnvelope(envelope, messages)))
+                "a", "b", EnvelopeCodec.encodeEnvelope(envelope, messages, generations)))
         .usingRecursiveComparison()
         .withEqualsForType(
             (first, second) -> first.getBytes().equals(second.getBytes()), EntryPayload.class)
-        .isEqualTo(envelope);
+        .withEqualsForType(RaftGenerations::equals, RaftGenerations.class)
+        .isEqualTo(new EnvelopeCodec.DecodedEnvelope(envelope, generations));
     assertThat(bodies.stream().<Class<?>>map(Object::getClass).distinct())
         .as("all records that implement Body")
         .hasSize(
@@ -93,7 +97,9 @@ class EnvelopeCodecTest {
             0, 1, COMMITTED, new Message.Append(POSITION, createEntries("payload"), 0, 0, 0));
     ByteString bytes =
         EnvelopeCodec.encodeEnvelope(
-            new Envelope("a", "b", 1, 2, 3, null, 4, List.of()), List.of(message));
+            new Envelope("a", "b", 1, 2, 3, null, 4, List.of()),
+            List.of(message),
+            RaftGenerations.getDefaultInstance());
 
     for (int size = 0; size < bytes.size(); size++) {
       ByteString prefix = bytes.substring(0, size);

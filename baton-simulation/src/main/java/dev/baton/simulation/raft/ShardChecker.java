@@ -315,8 +315,7 @@ final class ShardChecker {
   void checkElection(SimulatedServer leader, long term) {
     electionCount++;
     String otherName = leaderNameByTerm.put(term, leader.name);
-    // Copies from both sides of a pending move can have quorums that do not intersect.
-    if (otherName != null && !(isRecovering() && cluster.moves.isMoving(shard))) {
+    if (otherName != null) {
       throw createViolation(
           "ElectionSafety", "%s and %s won term=%d", otherName, leader.name, term);
     }

@@ -43,7 +43,10 @@ final class FaultSequence {
           FaultSequence::acceptLossAfterUnrecordedMove,
           FaultSequence::restoreVotersOfUnrecordedMove,
           FaultSequence::returnMajorityOfDisks,
-          FaultSequence::returnDiskAfterFirstCommand);
+          FaultSequence::returnDiskAfterFirstCommand,
+          FaultSequence::partitionVotersOfUnrecordedMove,
+          FaultSequence::acceptLossBesideDeposedLeader,
+          FaultSequence::confirmDiskThatLostAcknowledgement);
 
   private final SimulatedCluster cluster;
   private final SimulatedServer leader;
@@ -347,8 +350,116 @@ final class FaultSequence {
 
   /** The new voter misses the last entries, and campaigns only after the others have rejoined. */
   private void restoreVotersOfUnrecordedMove() {
+    if (restoreOldVoters()) {
+      SimulatedServer target = nonVoters.getFirst();
+      skipTerms(target, 3);
+      electServer(target);
+      awaitDelivery();
+      commitCommands(target);
+    }
+  }
+
+  /** The old and the new voters each have a quorum on their side of a partition. */
+  private void partitionVotersOfUnrecordedMove() {
+    // Among three voters, the leader and the target could finish the move alone.
+    nonVoters.forEach(this::dropResponsesAfterReplacement);
+    if (!restoreOldVoters()) {
+      return;
+    }
+    SimulatedServer target = nonVoters.getFirst();
+    var newSide = new ArrayList<>(followers.subList(1, followers.size() / 2 + 1));
+    newSide.add(target);
+    boolean dropsVoteRequests = cluster.random.nextBoolean();
+    awaitDelivery();
+    for (SimulatedServer server : cluster.servers) {
+      dropMessages(
+          server,
+          (recipient, body) ->
+              newSide.contains(server) != newSide.contains(recipient)
+                  && (dropsVoteRequests
+                      || !(body instanceof Message.VoteRequest
+                          || body instanceof Message.VoteResponse)));
+    }
+    for (SimulatedServer server : List.of(target, leader)) {
+      electServer(server);
+      awaitDelivery();
+      commitCommands(server);
+    }
+  }
+
+  /** Erased voters join with the first membership, which does not name the paused leader. */
+  private void acceptLossBesideDeposedLeader() {
     if (nonVoters.isEmpty() || cluster.shardCount > 1) {
       return;
+    }
+    SimulatedServer survivor = nonVoters.getFirst();
+    List<SimulatedServer> oldVoters = getVoterNames().stream().map(cluster::getServer).toList();
+    moveShard(replaceVoter(first, survivor));
+    if (cluster.moves.isMoving(0)) {
+      return;
+    }
+    preventPreVotes();
+    electRandomServers(List.of(leader), 2);
+    electServer(survivor);
+    commitCommands(survivor);
+    survivor.setPaused(true);
+    Runnable reconnection = addRepair(cluster.network.isolateServer(survivor));
+    electServer(leader);
+    commitCommands(leader);
+    oldVoters.forEach(SimulatedServer::crashProcess);
+    awaitDelivery();
+    // The operator accepts the loss without the survivor, so the empty logs may win too.
+    cluster.recordLoss(
+        0,
+        new ShardChecker.Loss(
+            AppliedEntries.EMPTY, /* isReported= */ true, /* needsAcceptance= */ true));
+    cluster.gossipProbability = 0;
+    oldVoters.forEach(server -> restartServer(server, SimulatedDisk::eraseData));
+    awaitCondition(() -> oldVoters.stream().allMatch(server -> server.disk.images[0].hasMarker));
+    cluster.gossipProbability = 1;
+    awaitDelivery();
+    reconnection.run();
+    survivor.setPaused(false);
+    commitCommands(survivor);
+  }
+
+  /** A lagging voter campaigns with the votes of old disks that an operator has confirmed. */
+  private void confirmDiskThatLostAcknowledgement() {
+    if (cluster.shardCount > 1) {
+      return;
+    }
+    followers.forEach(server -> server.disk.saveBackup());
+    commitCommands(leader);
+    saveSnapshot(leader);
+    AppliedEntries survivors = leader.disk.images[0].storedEntries;
+    cluster.servers.forEach(SimulatedServer::crashProcess);
+    awaitDelivery();
+    cluster.recordLoss(
+        0, new ShardChecker.Loss(survivors, /* isReported= */ false, /* needsAcceptance= */ false));
+    preventPreVotes();
+    cluster.servers.stream()
+        .filter(server -> !followers.contains(server))
+        .forEach(SimulatedServer::startProcess);
+    for (SimulatedServer server : followers) {
+      server.disk.restoreBackup(/* isDetected= */ false);
+      server.disk.setMarkers(_ -> true);
+      server.startProcess();
+      server.getReplica(0).recordDiskConfirmation();
+    }
+    awaitDelivery();
+    dropMessages(leader, (_, _) -> true);
+    electServer(first);
+    awaitDelivery();
+    commitCommands(first);
+  }
+
+  /**
+   * Restores the old voters to before an unrecorded move, lets them rejoin, and starts the new one.
+   * Returns false if the cluster has no such move.
+   */
+  private boolean restoreOldVoters() {
+    if (nonVoters.isEmpty() || cluster.shardCount > 1) {
+      return false;
     }
     SimulatedServer target = nonVoters.getFirst();
     List<SimulatedServer> oldVoters = getVoterNames().stream().map(cluster::getServer).toList();
@@ -356,7 +467,7 @@ final class FaultSequence {
     electServer(leader);
     commitCommands(leader);
     if (!moveWithoutRecord(target)) {
-      return;
+      return false;
     }
     ShardRecord pendingRecord = cluster.moves.getRecord(0);
     cluster.gossipProbability = 0;
@@ -375,26 +486,26 @@ final class FaultSequence {
         server -> restartServer(server, disk -> disk.restoreBackup(/* isDetected= */ false)));
     awaitVoters();
     target.startProcess();
-    skipTerms(target, 3);
-    electServer(target);
-    awaitDelivery();
-    commitCommands(target);
+    return true;
   }
 
   /**
    * Returns whether {@code target} has replaced {@link #first} in the logs, but not in the record.
    */
   private boolean moveWithoutRecord(SimulatedServer target) {
-    BooleanSupplier isReplaced = () -> !getStatus(leader).configuration().containsVoter(first.name);
-    followers.forEach(
-        follower ->
-            dropMessages(
-                follower,
-                (_, body) -> body instanceof Message.AppendResponse && isReplaced.getAsBoolean()));
+    followers.forEach(this::dropResponsesAfterReplacement);
     cluster.moves.startMove(0, replaceVoter(first, target));
-    awaitCondition(isReplaced);
+    awaitCondition(this::isFirstReplaced);
     awaitDelivery();
     return cluster.moves.isMoving(0) && target.replicas[0] != null && target.replicas[0].hasState;
+  }
+
+  private void dropResponsesAfterReplacement(SimulatedServer server) {
+    dropMessages(server, (_, body) -> body instanceof Message.AppendResponse && isFirstReplaced());
+  }
+
+  private boolean isFirstReplaced() {
+    return !getStatus(leader).configuration().containsVoter(first.name);
   }
 
   /**

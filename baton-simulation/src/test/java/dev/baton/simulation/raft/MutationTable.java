@@ -12,8 +12,8 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /**
- * Removes each rule in {@code mutations.txt}, and prints the first seed that fails. It fails itself
- * if no seed detects the removal of a safety rule.
+ * Removes each rule in {@code mutations.txt}, and prints the first seed that fails, regression
+ * seeds first. It fails itself if no seed detects the removal of a safety rule.
  *
  * <p>Usage, in the module's directory: {@code MutationTable SEED_COUNT [NAME_REGEX]}.
  */
@@ -44,7 +44,10 @@ public final class MutationTable {
   }
 
   static String findRaftFailure(long[] arguments) {
-    return findFailure(arguments[0], RaftSimulation::runSeed);
+    return RaftSimulation.REGRESSION_SEEDS.stream()
+        .flatMap(seed -> describeFailure(seed, RaftSimulation::runSeed).stream())
+        .findFirst()
+        .orElseGet(() -> findFailure(arguments[0], RaftSimulation::runSeed));
   }
 
   static String findTaskFailure(long[] arguments) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableList;
 import dev.baton.raft.RaftOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,10 @@ import java.util.stream.Stream;
  * prints every step.
  */
 public final class RaftSimulation {
+  /** Each has a sequence of faults that few other seeds have. See journal/later-seeds.md. */
+  static final ImmutableList<Long> REGRESSION_SEEDS =
+      ImmutableList.of(479_930L, 577_997L, 725_566L, 950_069L);
+
   private static final int SAFETY_PHASE_MILLIS = 8_000;
   private static final int LOSS_PHASE_MILLIS = 2_000;
   private static final int LIVENESS_TIMEOUT_MILLIS = 30_000;

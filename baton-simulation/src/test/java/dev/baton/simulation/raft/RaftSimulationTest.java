@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
 class RaftSimulationTest {
   @Test
@@ -16,6 +18,12 @@ class RaftSimulationTest {
     assertThat(summary.diskLossCount()).isGreaterThan(100);
     assertThat(summary.clusterLossCount()).isGreaterThan(50);
     assertThat(summary.divergenceCount()).isGreaterThan(50);
+  }
+
+  @ParameterizedTest
+  @FieldSource("dev.baton.simulation.raft.RaftSimulation#REGRESSION_SEEDS")
+  void passesRegressionSeed(long seed) {
+    assertThat(RaftSimulation.runSeed(seed).commitCount()).isPositive();
   }
 
   @Test

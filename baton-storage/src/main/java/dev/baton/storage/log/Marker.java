@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Bytes;
 import dev.baton.storage.file.FileOperations;
 import java.io.Closeable;
 import java.io.IOException;
@@ -83,13 +84,29 @@ public final class Marker implements Closeable {
     ByteBuffer savedId = ByteBuffer.allocate(currentId.remaining());
     channel.read(savedId, offset);
     if (savedId.clear().get(0) != 0 && !savedId.equals(currentId)) {
-      for (int shard = 0; shard < shardCount; shard++) {
-        if (readStatus(shard) == ShardStatus.JOINED) {
-          writeStatus(shard, ShardStatus.UNKNOWN);
-        }
-      }
+      revokeJoins(shardCount);
     }
     FileOperations.writeFully(channel, offset, currentId);
+  }
+
+  /** Makes every shard rejoin as after a reboot, also in the log of a detached file. */
+  public synchronized void revokeJoins(int shardCount) throws IOException {
+    ByteBuffer flags = readFlags(shardCount);
+    for (int shard = 0; shard < shardCount; shard++) {
+      if (flags.get(shard) == ShardStatus.JOINED.flag) {
+        flags.put(shard, ShardStatus.UNKNOWN.flag);
+      }
+    }
+    FileOperations.writeFully(channel, FLAGS_OFFSET, flags);
+  }
+
+  /** Returns whether the file vouches for any shard, also if it is detached. */
+  public synchronized boolean hasJoinedShard(int shardCount) throws IOException {
+    return Bytes.contains(readFlags(shardCount).array(), ShardStatus.JOINED.flag);
+  }
+
+  public Path getFile() {
+    return file;
   }
 
   /**
@@ -180,9 +197,13 @@ public final class Marker implements Closeable {
   }
 
   private boolean hasAnyFlag(int shardCount) throws IOException {
+    return !readFlags(shardCount).equals(ByteBuffer.allocate(shardCount));
+  }
+
+  private ByteBuffer readFlags(int shardCount) throws IOException {
     ByteBuffer flags = ByteBuffer.allocate(shardCount);
     channel.read(flags, FLAGS_OFFSET);
-    return !flags.clear().equals(ByteBuffer.allocate(shardCount));
+    return flags.clear();
   }
 
   private static ByteBuffer encodeSyncPoint(SyncPoint point) {
