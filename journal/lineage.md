@@ -111,6 +111,12 @@ Servers of one configuration file, all erased and reached by no member, have exa
 What the core ensures is that creating a shard is a statement that a server saves once, and never an inference from empty logs. Two clusters that were created from one file
 have different IDs, and refuse each other's connections.
 
+**What is proven.** Empty logs count as new only in a directory whose founder ID is in the membership. That list is written once, and only if *every* configured node answers with a founder ID.
+A directory has one only from its creation until its first replica, and no node with `cluster_id` or a saved membership agrees. So a first start proves that no configured node's directory has ever held an entry, and it can neither overwrite nor outvote one that has.
+
+That proof had a gap, which an attempt to write it down showed: a used directory with a corrupt `membership` file agreed too. With two erased disks beside it, the shards continued from its log without the operator, and an acknowledged start was gone.
+`DataLossRecoveryTest.createsNoShardsBesideUsedDirectoryThatHasLostItsMembership` failed first. The membership then has no founders, so the empty logs are a loss.
+
 A mandatory flag for the first start was rejected. It breaks every procedure of 0.1.0, and protects nobody who leaves it in a unit file. `cluster_id` is the same statement in the other direction, and P7 assumes it.
 
 ## Limits
@@ -121,8 +127,8 @@ A mandatory flag for the first start was rejected. It breaks every procedure of 
 - **Two replaced machines with their markers are a quorum until they hear from a current server.** Their inputs equal those of an ordinary partition, so no design can tell, and P7 assumes that it does not happen.
   If they start a branch of their own meanwhile, the current replica yields to them.
 - **Until the branch is committed, a returned disk can still win.** No write has been acknowledged by then.
-- **Copies from both sides of a move that the membership has not recorded** can form two groups, whose quorums do not intersect. The side without a majority of the assigned voters is set aside
-  once they exchange messages, with whatever it has acknowledged. One seed elected two such leaders. The seeds with a loss replace one voter at a time, and never restore a membership that is older than a log.
+- **Copies from both sides of a move that the membership has not recorded** [form one group](later-seeds.md#the-last-four-seeds), unless a quorum of the new voters knows of no loss, as after a move to disjoint voters.
+  The side without a majority of the assigned voters is then set aside once they exchange messages, with whatever it has acknowledged. The seeds with a loss replace one voter at a time, and never restore a membership that is older than a log.
 - A disk that was given up under 0.1.0 has no lineage, and looks like an old copy if it ends before the first branch. Logs without a lineage have a unit test, but no seed.
 - Every message carries the list, which grows by one branch for each reboot of a majority.
 
@@ -387,7 +393,7 @@ A rejoiner takes the highest commit of its first query, and compares it with the
 Comparing only the last branches was rejected, because a leader that boots with its clock in 1970 would make the current log the earlier one. `LineageTest.yieldsToNoEarlierBranchAfterCommonOneFromClockThatWasAhead` failed first.
 
 **21** needs the option that was rejected above, an ID for each disk that the peers save at each join. c1 had answered the new machine's rejoin, so it could have known. A process that never stopped makes no query, so the ID would have to be in every message, and in the simulation's disks.
-That was too large a change to the core for the time left. P7 and the [known issues](bugs/T-replaced-machine.md) now state it, and a replacement under a new name is safe.
+That was too large a change to the core for the time left. It was [fixed later](bugs/T-replaced-machine.md), outside the core.
 
 A [later change](later-seeds.md) lets a replica yield although it holds a later branch that it does not know as committed. That is safe for its own entries. It widens "until the branch is committed, a returned disk can still win" to a voter that was cut off within that round trip.
 

@@ -228,6 +228,33 @@ class DataLossRecoveryTest extends ServerTestBase {
   }
 
   @Test
+  void createsNoShardsBesideUsedDirectoryThatHasLostItsMembership() throws Exception {
+    InProcessCluster cluster = startCluster("a1", "b1", "c1");
+    cluster.stopServer("c1");
+    replyPermits.release();
+    createClient(cluster, "a1", TIMEOUT).startTask("saved", TASK_TYPE, 1);
+    for (String name : List.of("a1", "b1")) {
+      cluster.stopServer(name);
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+    }
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a1").resolveSibling("markers"));
+    Files.writeString(cluster.getDataDirectory("c1").resolve("membership"), "corrupt");
+
+    for (String name : List.of("a1", "b1", "c1")) {
+      cluster.startServer(name);
+    }
+
+    await()
+        .atMost(TIMEOUT.multipliedBy(2))
+        .until(
+            () ->
+                cluster.isReady("a1")
+                    || cluster.getServer("a1").getJournal().listLostShards().size()
+                        == cluster.getConfig().shardCount());
+    assertThat(cluster.isReady("a1")).as("ready without the saved task").isFalse();
+  }
+
+  @Test
   void restoresVotersOfShardWhoseLogDisagreesWithTheMembership() throws Exception {
     List<String> names = List.of("a1", "b1", "c1");
     InProcessCluster cluster = startCluster("a1", "b1", "c1");

@@ -140,6 +140,10 @@ public final class MembershipGossip {
       agreement.start();
     } else if (agreement.elapsed().compareTo(MIN_AGREEMENT_DURATION) >= 0
         && proposal.getMembers(0).getName().equals(nodeName)) {
+      if (established.getFounderIdsCount() < agreeingCount) {
+        // A directory without a founder ID has held replicas, so the empty ones are a data loss.
+        established.clearFounderIds();
+      }
       Membership membership = established.setClusterId(new SecureRandom().nextLong()).build();
       logger.info(
           "Creating cluster_id={}, because no node in {} knows an existing cluster",
