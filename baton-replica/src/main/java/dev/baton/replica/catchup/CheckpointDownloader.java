@@ -132,6 +132,10 @@ public final class CheckpointDownloader {
     if (!copier.hasMissingRecords()) {
       copier.finishCopy();
     }
+    logger.info(
+        "Installed a checkpoint of shard={} at index={}",
+        log.getShard(),
+        position.position().index());
   }
 
   private void checkLineage(SnapshotDescriptor lastEntry) throws CatchUpException {
