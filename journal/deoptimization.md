@@ -36,8 +36,18 @@ With the rest of the code cheaper, the limits of 0 cost more than that. Allocati
 A limit of 1 has the whole gain: a method speculates until its first trap of each kind. Crashes at this scale had peak delays of 0.9 to 1.5 s with and without it.
 At full size the servers' compilers used 1.1 to 1.6 cores in the 2 s after a fault, against 0.6 to 1.7, and the workers' 0.6 to 1.2 after the first fault, against 0.3 to 0.4.
 
-**Servers keep the limits of 0.** In [both full-size runs](cpu-per-call.md#at-full-size) with limits of 1, the return stalled, with peaks of 4.7 and 5.0 s, and in the run between them it did not.
-The likely cause is that a returned server has compiled apply as a follower, and discards that code when it starts to lead, while its compilers are saturated. That is not established: the host was contended, and those two runs also had a smaller heap.
-A run on a quiet host that separates the two would be worth 25 µs a call.
+In [two full-size runs](cpu-per-call.md#at-full-size) with limits of 1 on a contended host, the return stalled, and in the run between them it did not. So the limits stayed at 0, and these runs followed on one quiet host.
+They are `main-job` with crashes of 45 s, with the same limits for servers and workers.
+
+| Limits | µs a call: three regions; two | Servers'; workers' threads on three regions | Crash: peak delay s (stalls) | Return: peak delay s (stalls) |
+|---|---|---|---|---|
+| 1 | 398; 372, 383 | Shard 106, HTTP 56, Raft 45, gateway 40; 60 | 1.49 (3), 1.00 | 2.09 (2), 1.27 (1) |
+| 1 | 398; 373, 381 | 107, 57, 46, 40; 60 | 1.29, 1.58 (2) | 0.63, 2.56 (4) |
+| 0 | 399; 395 | 103, 57, 44, 41; 65 | 1.05 | 2.15 (3) |
+
+**The limits stay at 0.** Both guesses were wrong:
+
+- **That the tenth carries over to full size.** A server gains nothing on three regions, a worker 8%, and two regions 4.5% in all. Why it gains more on 2 cores was not examined.
+- **That the limits stall returns.** The return stalls with either, from 16 to 20 s after the restart, as its backlogs end. What limits of 1 lengthen is the takeover: two of four stalled, against none of [three more](main-job.md#where-the-time-goes-with-composition-and-the-partial-archive) with limits of 0.
 
 **Workers keep them too.** In one run of `overload/worker-deployment`, the restarts of two workers with limits of 1 had peak delays of 591 and 780 ms, and that of the third, with limits of 0, had 552. The scenario's limit is 400.

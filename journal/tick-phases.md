@@ -33,3 +33,25 @@ A thread that is late waits for its successor's next instant, so a saturated ser
 | One cycle in each tick | The batch of 8 ms needs about 6 ms through all threads, and on two regions more than the tick. |
 | Each thread wakes the next at the end of its pass | It needs a hook at the end of a Netty iteration, and one wake-up for each pair of threads. |
 | Shard threads every 4 ms, woken for a commit | The wake-ups for commits would replace the saved polls. |
+
+## Longer intervals that follow the load
+
+**Method.** All servers changed their intervals together every 2 s, by the monotonic clock of their common machine. So one run gives the CPU time and the call delay of each setting, 8 to 11 times in turn.
+The CPU time is that of the threads that batch: shard, HTTP, sessions, Raft, gateway and worker. Delays are the medians of the half seconds' p50 and p99. The runs had trap limits of 1.
+*Phases doubled* means sockets and frames every 8 ms, shard threads every 4 ms, and a Raft pass every 2 to 4 ms.
+
+| `overload/base` | Three regions: µs a call | Delay ms | Two regions: µs a call | Delay ms |
+|---|---|---|---|---|
+| As shipped | 336 | 61/127 | 257 | 85/172 |
+| Phases doubled | 295 | 75/140 | 229 | 97/194 |
+| A tick of 16 ms | 315 | 68/147 | 240 | 90/177 |
+| Both | 279 | 80/157 | 219 | 102/191 |
+
+| `main-job` on 4 cores a region | Three regions, 73% busy: µs a call | Delay ms | Two regions, 94% busy: µs a call | Delay ms |
+|---|---|---|---|---|
+| As shipped | 250 | 80/185 | 177 | 200/509 |
+| Both | 223 | 94/216 | 170 | 178/430 |
+
+**Not kept.** With spare cores, a millisecond of median delay buys about 2 µs at full size, and the p99 of 150 ms has no room for it. On saturated cores the longer intervals do lower the delay, but they free only 7 µs, or 3% of a call:
+threads that wait for a core batch by themselves, and `EntryPacer` already makes entries rarer. A rule that doubles the intervals above 85% of CPU use would gain that much, with a mode that five kinds of threads share
+and that lengthens the delays from which admission reads its pressure. It would not prevent the takeover's stall, which [lacks several cores](cpu-per-call.md#on-half-the-cores).
