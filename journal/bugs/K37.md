@@ -20,5 +20,6 @@
 - **Tests:** `ReplyConfidentialityTest.masksShortApiKeyInSuccess` failed before. `masksDeclaredSecretWhateverItsNameOrContext` replaces two expected failures.
 - **Wrong first version:** It masked an undeclared `X-Key` nowhere and only warned, so an unchanged configuration exposed what version 0.1.0 had masked.
   Without `secret_names`, such names now keep that version's rule (`SuspectedCredential`). A declaration turns it off.
-- **Cost:** An undeclared `X-Key` without a label is still saved. An account's ID under a standard name is masked in successes too.
+- **Open:** An undeclared `X-Key` without a label is still saved: `masksUndeclaredSecretThatTheReplyDoesNotLabel` is expected to fail. Its reply has the form of one in `keepsDeclineWithValueOfAmbiguousSetting`.
+- **Cost:** An account's ID under a standard name is masked in successes too.
   A secret under 8 characters stays readable inside a longer word, because masking `k1` there would damage IDs.

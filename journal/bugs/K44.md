@@ -1,6 +1,11 @@
 # K44: a missing amount became 0, and a time lost its zone
 
 New tasks have [another mapping](../value-mapping.md), which closes the open cases below. Their tests now pass for it, or expect the type to be refused.
+A task that 0.1.0 began must replay with what it has read, so they stay open there. These tests of `RequiredPrimitivesTest` are expected to fail, and replace those that are named below:
+
+- `taskInFlightRefusesAMissingAmountWhoseSetterHasNoField`, `taskInFlightRefusesAMissingAmountInANonStaticInnerClass` and `taskInFlightKeepsTheZoneOfATimeInItsInput`.
+- `refusesAMissingAmountThatIsStoredInAnotherObjectBesideAFieldOfItsType`, which concerns new tasks too. Its getter and setter look like a second view of the other field.
+  Checking every such property in a class with a further private field was rejected: it would suspend tasks whose complete replies 0.1.0 reads.
 
 - **Found by** a review of the code's assumptions about Jackson.
 - **Symptom.** A missing or null primitive became 0 or false. A `ZonedDateTime` kept only its offset, so adding a day across a

@@ -10,5 +10,6 @@ New tasks have [another mapping](../value-mapping.md), which accepts a component
   The copies that Jackson makes of a recursive type's deserializer now record their properties too.
 - **Test.** `PresentPrimitivesTest`, `RequiredPrimitivesTest.acceptsAZeroThatACreatorReadsFromAScalar`.
 - **Cost.** Those properties are not checked. A discriminator's own field stays 0 or false unless it is `visible`, as in plain Jackson.
-- **Limits.** A record component that only the parent property ignores, and a non-final field that other code computes, must still be in the JSON.
-  `PresentPrimitivesTest.acceptsAMissingComponentThatTheParentIgnores` is expected to fail.
+- **Limits.** In a task that 0.1.0 began, a record component that only the parent property ignores must still be in the JSON.
+- **Open.** So must a non-final field that other code computes as 0: `PresentPrimitivesTest.acceptsAZeroThatAnotherSetterComputes` is expected to fail.
+  The check sees the same object whether a setter assigned 0 or nothing did. Accepting it whenever any setter has run would let a missing amount through.

@@ -8,6 +8,7 @@ import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
+import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -261,6 +262,17 @@ class ReplyConfidentialityTest {
 
     assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
         .isEqualTo(bodyFormat.replace("%s", "********"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 402})
+  @ExpectedFailure("K37")
+  void masksUndeclaredSecretThatTheReplyDoesNotLabel(int statusCode) {
+    fixture.configureProvider(provider.getUrl(), "headers: {X-Key: s3cr3t-42}");
+    provider.setHandler(arrival -> arrival.sendReply(statusCode, "{\"caller\": \"s3cr3t-42\"}"));
+
+    assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
+        .isEqualTo("{\"caller\": \"********\"}");
   }
 
   @Test

@@ -18,6 +18,7 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.json.InvalidJsonException;
+import dev.baton.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,14 @@ class PresentPrimitivesTest {
 
     public long getCents() {
       return cents;
+    }
+  }
+
+  static final class ConvertedPrice {
+    public long cents;
+
+    public void setEuros(BigDecimal euros) {
+      cents = euros.movePointRight(2).longValueExact();
     }
   }
 
@@ -136,6 +145,17 @@ class PresentPrimitivesTest {
   void acceptsAZeroThatACreatorComputes() {
     assertThat(readJson("{'euros':0}", DelegatedPrice.class).cents).isZero();
     assertThat(readJson("{'euros':0}", ComputedPrice.class).getCents()).isZero();
+  }
+
+  @Test
+  void acceptsAnAmountThatAnotherSetterComputes() {
+    assertThat(readJson("{'euros':1}", ConvertedPrice.class).cents).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedFailure("T-present-primitive")
+  void acceptsAZeroThatAnotherSetterComputes() {
+    assertThatCode(() -> readJson("{'euros':0}", ConvertedPrice.class)).doesNotThrowAnyException();
   }
 
   @Test

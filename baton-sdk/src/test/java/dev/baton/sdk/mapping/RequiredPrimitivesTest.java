@@ -14,6 +14,9 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.json.InvalidJsonException;
+import dev.baton.protocol.json.JsonCodec;
+import dev.baton.testsupport.ExpectedFailure;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -40,6 +43,19 @@ class RequiredPrimitivesTest {
 
   static class ForwardingPayment {
     final Payment target = new Payment();
+
+    public void setAmount(long amount) {
+      target.amount = amount;
+    }
+  }
+
+  static class WrappedPayment {
+    private final Payment target = new Payment();
+    public long tax;
+
+    public long getAmount() {
+      return target.amount;
+    }
 
     public void setAmount(long amount) {
       target.amount = amount;
@@ -265,6 +281,38 @@ class RequiredPrimitivesTest {
   void taskInFlightRefusesAMissingAmountWithoutAGetter() {
     assertThatThrownBy(() -> readAsReleased("{}", WriteOnlyPayment.class))
         .isInstanceOf(InvalidJsonException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {ForwardingPayment.class, TaxedPayment.class})
+  @ExpectedFailure("K44")
+  void taskInFlightRefusesAMissingAmountWhoseSetterHasNoField(Class<?> type) {
+    assertThatThrownBy(() -> readAsReleased("{}", type)).isInstanceOf(InvalidJsonException.class);
+  }
+
+  @Test
+  @ExpectedFailure("K44")
+  void taskInFlightRefusesAMissingAmountInANonStaticInnerClass() {
+    assertThatThrownBy(() -> readAsReleased("{'price':{}}", MappingSamples.InnerReply.class))
+        .isInstanceOf(InvalidJsonException.class);
+  }
+
+  @Test
+  @ExpectedFailure("K44")
+  void taskInFlightKeepsTheZoneOfATimeInItsInput() {
+    var time = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");
+
+    // The client of release 0.1.0 writes an input with this codec.
+    String json = JsonCodec.PAYLOAD.writeValue(time).toStringUtf8();
+
+    assertThat(readAsReleased(json, ZonedDateTime.class).getZone()).isEqualTo(time.getZone());
+  }
+
+  @Test
+  @ExpectedFailure("K44")
+  void refusesAMissingAmountThatIsStoredInAnotherObjectBesideAFieldOfItsType() {
+    assertThatThrownBy(() -> readJson("{'tax':1}", WrappedPayment.class))
+        .hasMessageContaining("/amount");
   }
 
   @Test
