@@ -34,6 +34,12 @@ final class InMemoryNetwork implements AutoCloseable {
     boolean allowsMessage(String senderName, String receiverName, Message.Body body);
   }
 
+  /** Returns for how long a response is delayed on its way to the requesting node. */
+  @FunctionalInterface
+  interface ResponseDelay {
+    Duration computeDelay(Lane lane, int responseBytes);
+  }
+
   // Stands for the real transport's detection of a dead connection.
   private static final long MAX_TIMEOUT_MILLIS = 3000;
 
@@ -42,6 +48,7 @@ final class InMemoryNetwork implements AutoCloseable {
   private final ExecutorService deliveryExecutor = Executors.newSingleThreadExecutor();
   private volatile RequestFilter filter = (_, _, _, _) -> true;
 
+  private final Map<String, ResponseDelay> responseDelays = new ConcurrentHashMap<>();
   private volatile MessageFilter messageFilter;
   private volatile int suspendedServiceId = -1;
   private final Queue<Runnable> suspendedDeliveries = new LinkedBlockingQueue<>();
@@ -78,6 +85,24 @@ final class InMemoryNetwork implements AutoCloseable {
   void clearFilter() {
     messageFilter = null;
     filter = (_, _, _, _) -> true;
+  }
+
+  void setResponseDelay(String requesterName, ResponseDelay delay) {
+    responseDelays.put(requesterName, delay);
+  }
+
+  /** All responses to the node share one queue, also those whose requests have timed out. */
+  void limitResponseRate(String requesterName, long bytesPerSecond) {
+    var queueEndNanos = new AtomicLong(System.nanoTime());
+    setResponseDelay(
+        requesterName,
+        (_, responseBytes) -> {
+          long nowNanos = System.nanoTime();
+          long transferNanos = TimeUnit.SECONDS.toNanos(responseBytes) / bytesPerSecond;
+          return Duration.ofNanos(
+              queueEndNanos.updateAndGet(endNanos -> Math.max(endNanos, nowNanos) + transferNanos)
+                  - nowNanos);
+        });
   }
 
   /** Delays the requests of {@code serviceId}, without a timeout, until {@link #resumeRequests}. */
@@ -140,6 +165,7 @@ final class InMemoryNetwork implements AutoCloseable {
           () -> {
             var _ =
                 callHandler(nodeName, lane, serviceId, request)
+                    .thenCompose(reply -> delayResponse(lane, reply))
                     .whenComplete(
                         (reply, failure) ->
                             deliverMessage(
@@ -188,6 +214,15 @@ final class InMemoryNetwork implements AutoCloseable {
       return handler.handleRequest(
           localName,
           serviceId == EnvelopeSender.SERVICE_ID ? filterMessages(nodeName, request) : request);
+    }
+
+    private CompletableFuture<ByteString> delayResponse(Lane lane, ByteString reply) {
+      ResponseDelay delay = responseDelays.get(localName);
+      return delay == null
+          ? CompletableFuture.completedFuture(reply)
+          : new CompletableFuture<ByteString>()
+              .completeOnTimeout(
+                  reply, delay.computeDelay(lane, reply.size()).toNanos(), TimeUnit.NANOSECONDS);
     }
 
     private ByteString filterMessages(String nodeName, ByteString bytes) {

@@ -58,6 +58,29 @@ class InterruptedCopyTest extends ClusterTestBase {
         .isEqualTo(cluster.getNode("a").countStoredEvents());
   }
 
+  /** The checkpoint and the histories each need longer than a request's timeout. */
+  @Test
+  void copiesCheckpointAndHistoriesOnceOverSlowLink() throws IOException {
+    cluster.commitValues(2 * TaskSequence.LIVE_TASK_COUNT);
+    cluster.commitUntilLogIsTruncated();
+    cluster.crashNode("c");
+    cluster.restoreDisk("c");
+    cluster.network.limitResponseRate("c", /* bytesPerSecond= */ 120_000);
+    var closeCount = new AtomicInteger();
+    cluster.network.setFilter(
+        (_, _, _, serviceId) ->
+            serviceId != RpcMethod.CLOSE_CHECKPOINT.serviceId()
+                || closeCount.incrementAndGet() > 0);
+
+    cluster.startNode("c");
+
+    awaitCondition().until(() -> cluster.getNode("c").journal.hasCompleteCopy(0));
+    cluster.assertNoLoss("c");
+    assertThat(cluster.getNode("c").loadCount).hasValue(1);
+    // A complete copy closes its checkpoint on both peers, and an abandoned one on its sender.
+    assertThat(closeCount).hasValue(2);
+  }
+
   private boolean hasEvent(String nodeName, int sequence) {
     byte[] key = StateKeys.encodeEventKey(1, sequence);
     return cluster.getNode(nodeName).getStore().get(Keyspace.HISTORY, key) != null;

@@ -26,6 +26,7 @@ import dev.baton.transport.Lane;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -97,8 +99,7 @@ class PartialArchiveReturnTest {
     FileOperations.deleteDirectory(cluster.getDataDirectory("c"));
     commitCommands(buildSignal(LIVE_TASK_NUMBER, 1));
     TestCluster.getOtherNames("c").forEach(name -> awaitLastEntry(name));
-    // The download itself copies two batches, which hold about half of the archive.
-    bulkRequestAllowance.set(2);
+    // The download itself copies the first 4 MiB of the archive.
     cluster.network.setFilter(
         (_, _, lane, serviceId) ->
             serviceId != RpcMethod.READ_ARCHIVE.serviceId()
@@ -225,8 +226,51 @@ class PartialArchiveReturnTest {
     assertEqualStoresAfterCopy("a");
   }
 
+  /** A response of the maximum size needs longer than a request's timeout. */
+  @Test
+  void continuesArchiveOverSlowLink() {
+    long expectedBytes = measureLocalIndexBytes() + (3 << 20);
+    cluster.network.limitResponseRate("c", /* bytesPerSecond= */ 500_000);
+    cluster.network.clearFilter();
+
+    awaitCondition()
+        .pollInterval(Duration.ofMillis(250))
+        .until(() -> measureLocalIndexBytes() >= expectedBytes);
+
+    cluster.network.setResponseDelay("c", (_, _) -> Duration.ZERO);
+    assertEqualStoresAfterCopy("a");
+    assertThat(getNode("c").loadCount).hasValue(1);
+  }
+
+  @Test
+  void completesArchiveWhileProbesAndLookupsAreAnsweredLate() {
+    cluster.network.setResponseDelay(
+        "c", (lane, _) -> lane == Lane.FORWARDING ? Duration.ofMillis(2200) : Duration.ZERO);
+
+    commitCommands(buildStart(0));
+    awaitLastEntry("c");
+
+    assertEqualStoresAfterCopy("a");
+    assertThat(getNode("c").loadCount).hasValue(1);
+  }
+
+  private long measureLocalIndexBytes() {
+    var sizeBytes = new AtomicLong();
+    getNode("c")
+        .getRocksStore()
+        .scan(
+            Keyspace.INDEX,
+            new byte[0],
+            new byte[] {(byte) 0xff},
+            (key, value) -> sizeBytes.addAndGet(key.length + value.length) > 0);
+    return sizeBytes.get();
+  }
+
   private boolean takeBulkRequest() {
-    return bulkRequestAllowance.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
+    TestNode node = getNode("c");
+    return node == null
+        || node.loadCount.get() == 0
+        || bulkRequestAllowance.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
   }
 
   private TestNode getNode(String name) {

@@ -3,6 +3,7 @@ package dev.baton.replica.catchup;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
@@ -36,7 +37,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class ArchiveCopier implements ArchiveSource, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ArchiveCopier.class);
-  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
+
+  /** It doubles with each retry, because on a slow link every answer can be later than this. */
+  private static final Duration FIRST_LOOKUP_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A peer that has not answered for this long gets no request for a batch. */
+  private static final Duration MAX_ANSWER_AGE = Duration.ofSeconds(2);
+
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final int MAX_BULK_RANGE_COUNT = 256;
@@ -91,7 +98,7 @@ public final class ArchiveCopier implements ArchiveSource, AutoCloseable {
     if (newRecords.isEmpty()) {
       fetch.complete(null);
     } else {
-      sendLookup(newRecords, fetch);
+      sendLookup(newRecords, fetch, FIRST_LOOKUP_TIMEOUT);
     }
     return CompletableFuture.allOf(fetches);
   }
@@ -101,7 +108,7 @@ public final class ArchiveCopier implements ArchiveSource, AutoCloseable {
     if (!isClosed && System.nanoTime() - lastProbeNanos >= PROBE_INTERVAL.toNanos()) {
       lastProbeNanos = System.nanoTime();
       for (String peerName : CopySources.listNodeNames(context)) {
-        var _ = sendRequest(peerName, startRequest().build());
+        var _ = sendRequest(peerName, startRequest().build(), CatchUpClient.BULK_TIMEOUT);
       }
     }
   }
@@ -113,14 +120,13 @@ public final class ArchiveCopier implements ArchiveSource, AutoCloseable {
         : Duration.ofNanos(System.nanoTime() - lastAnswerNanos);
   }
 
-  /** Blocks until the archive is complete and durable. {@code batchListener} follows each batch. */
-  public void copyRemainingRecords(Runnable batchListener) {
-    while (hasMissingRecords()) {
-      copyScheduler.awaitCheckpoints(client);
-      if (store.hasCompactionBacklog() || !tryCopyBatch()) {
-        client.delayRetry();
-      }
-      batchListener.run();
+  /**
+   * Blocks until the archive is complete and durable. {@code idleTask} runs between the batches.
+   */
+  public void copyRemainingRecords(Runnable idleTask) {
+    while (!tryCopyRecords(idleTask)) {
+      client.delayRetry();
+      idleTask.run();
     }
     finishCopy();
     logger.info(
@@ -130,21 +136,52 @@ public final class ArchiveCopier implements ArchiveSource, AutoCloseable {
         stopwatch);
   }
 
+  /** Returns false if no peer supplies a batch. Another shard's archive then has its turn. */
+  private boolean tryCopyRecords(Runnable idleTask) {
+    try (var _ = copyScheduler.startArchive(client, idleTask)) {
+      Duration countedTime = store.readIndexCompactionTime();
+      while (hasMissingRecords()) {
+        copyScheduler.awaitCheckpoints(client);
+        Duration compactionTime = store.readIndexCompactionTime();
+        copyScheduler.countCompactions(client, compactionTime.minus(countedTime));
+        countedTime = compactionTime;
+        if (store.hasCompactionBacklog()) {
+          client.delayRetry();
+        } else if (!tryCopyBatch()) {
+          return false;
+        }
+        idleTask.run();
+      }
+      return true;
+    }
+  }
+
+  long getCopiedBytes() {
+    return copiedBytes;
+  }
+
   boolean hasMissingRecords() {
     return !archive.listMissingRanges(1).isEmpty();
   }
 
   void copyBatch(String peerName) throws CatchUpException {
-    ReadArchiveRequest request =
+    ReadArchiveRequest.Builder request =
         startRequest()
             .setIsBulk(true)
             .addAllRanges(
                 Lists.transform(
-                    archive.listMissingRanges(MAX_BULK_RANGE_COUNT), ArchiveCopier::encodeRange))
-            .build();
-    ReadArchiveResponse response = client.awaitResponse(sendRequest(peerName, request));
+                    archive.listMissingRanges(MAX_BULK_RANGE_COUNT), ArchiveCopier::encodeRange));
+    ReadArchiveResponse response =
+        client.awaitResponse(
+            copyScheduler.requestBatch(
+                peerName,
+                maxBytes ->
+                    sendRequest(
+                        peerName,
+                        request.setMaxBytes(maxBytes).build(),
+                        CatchUpClient.BULK_TIMEOUT)));
     try (var _ = copyScheduler.startWork()) {
-      importResponse(request, response);
+      importResponse(request.build(), response);
     }
     copiedBytes += response.getSerializedSize();
   }
@@ -170,7 +207,7 @@ public final class ArchiveCopier implements ArchiveSource, AutoCloseable {
     try (var _ = copyScheduler.startDownload(client)) {
       for (String peerName : CopySources.listNodeNames(context)) {
         Long answerNanos = answerNanosByPeer.get(peerName);
-        if (answerNanos != null && System.nanoTime() - answerNanos < LOOKUP_TIMEOUT.toNanos()) {
+        if (answerNanos != null && System.nanoTime() - answerNanos < MAX_ANSWER_AGE.toNanos()) {
           copyBatch(peerName);
           return true;
         }
@@ -181,7 +218,8 @@ public final class ArchiveCopier implements ArchiveSource, AutoCloseable {
     return false;
   }
 
-  private void sendLookup(List<MissingRecords> records, CompletableFuture<Void> fetch) {
+  private void sendLookup(
+      List<MissingRecords> records, CompletableFuture<Void> fetch, Duration timeout) {
     if (isClosed) {
       if (archive.isComplete()) {
         fetch.complete(null);
@@ -190,7 +228,7 @@ public final class ArchiveCopier implements ArchiveSource, AutoCloseable {
     }
     ReadArchiveRequest request = buildLookup(records);
     var _ =
-        sendToAllPeers(request)
+        sendToAllPeers(request, timeout)
             .thenAcceptAsync(
                 response -> importResponse(request, response), context.blockingExecutor())
             .whenComplete(
@@ -199,14 +237,16 @@ public final class ArchiveCopier implements ArchiveSource, AutoCloseable {
                     records.forEach(pendingFetches::remove);
                     fetch.complete(null);
                   } else {
+                    Duration nextTimeout =
+                        Comparators.min(timeout.multipliedBy(2), CatchUpClient.BULK_TIMEOUT);
                     CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, MILLISECONDS)
-                        .execute(() -> sendLookup(records, fetch));
+                        .execute(() -> sendLookup(records, fetch, nextTimeout));
                   }
                 });
   }
 
   private ReadArchiveRequest buildLookup(List<MissingRecords> records) {
-    ReadArchiveRequest.Builder request = startRequest();
+    ReadArchiveRequest.Builder request = startRequest().setMaxBytes(CatchUpClient.MAX_BATCH_BYTES);
     for (MissingRecords record : records) {
       KeyRange range = record.isRange() ? archive.findMissingRange(record.key()) : null;
       if (range != null) {
@@ -219,12 +259,15 @@ public final class ArchiveCopier implements ArchiveSource, AutoCloseable {
   }
 
   /** Completes with the first answer, and fails once all requests have failed. */
-  private CompletableFuture<ReadArchiveResponse> sendToAllPeers(ReadArchiveRequest request) {
+  private CompletableFuture<ReadArchiveResponse> sendToAllPeers(
+      ReadArchiveRequest request, Duration timeout) {
     var firstResponse = new CompletableFuture<ReadArchiveResponse>();
     var _ =
         CompletableFuture.allOf(
                 CopySources.listNodeNames(context).stream()
-                    .map(name -> sendRequest(name, request).thenAccept(firstResponse::complete))
+                    .map(
+                        name ->
+                            sendRequest(name, request, timeout).thenAccept(firstResponse::complete))
                     .toArray(CompletableFuture<?>[]::new))
             .whenComplete((_, _) -> firstResponse.cancel(/* mayInterruptIfRunning= */ false));
     return firstResponse;
@@ -239,20 +282,17 @@ public final class ArchiveCopier implements ArchiveSource, AutoCloseable {
   }
 
   private CompletableFuture<ReadArchiveResponse> sendRequest(
-      String peerName, ReadArchiveRequest request) {
-    CompletableFuture<ReadArchiveResponse> response =
-        request.getIsBulk()
-            ? client.sendBulkRequest(peerName, RpcMethod.READ_ARCHIVE, request)
-            : context
-                .channel()
-                .sendRequest(
-                    peerName, Lane.FORWARDING, RpcMethod.READ_ARCHIVE, request, LOOKUP_TIMEOUT);
-    return response.thenApply(
-        answer -> {
-          lastAnswerNanos = System.nanoTime();
-          answerNanosByPeer.put(peerName, lastAnswerNanos);
-          return answer;
-        });
+      String peerName, ReadArchiveRequest request, Duration timeout) {
+    Lane lane = request.getIsBulk() ? Lane.BULK : Lane.FORWARDING;
+    return context
+        .channel()
+        .sendRequest(peerName, lane, RpcMethod.READ_ARCHIVE, request, timeout)
+        .thenApply(
+            answer -> {
+              lastAnswerNanos = System.nanoTime();
+              answerNanosByPeer.put(peerName, lastAnswerNanos);
+              return answer;
+            });
   }
 
   private void importResponse(ReadArchiveRequest request, ReadArchiveResponse response) {

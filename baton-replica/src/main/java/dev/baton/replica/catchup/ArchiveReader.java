@@ -17,8 +17,6 @@ final class ArchiveReader {
   /** The receiver's writes wait for the import of one range. */
   private static final int BULK_RANGE_BYTES = 128 << 10;
 
-  private static final int MAX_RESPONSE_BYTES = 2 << 20;
-
   private ArchiveReader() {}
 
   static ReadArchiveResponse readRecords(StateReader view, ReadArchiveRequest request) {
@@ -30,11 +28,12 @@ final class ArchiveReader {
       }
     }
     var remainingRanges = new ArrayDeque<>(request.getRangesList());
+    int rangeBytes = request.getIsBulk() ? BULK_RANGE_BYTES : LOOKUP_RANGE_BYTES;
     int sizeBytes = 0;
-    while (!remainingRanges.isEmpty() && sizeBytes < MAX_RESPONSE_BYTES) {
+    while (!remainingRanges.isEmpty() && sizeBytes < request.getMaxBytes()) {
       ArchiveRange range = remainingRanges.removeFirst();
       ArchiveRange result =
-          readRange(view, range, request.getIsBulk() ? BULK_RANGE_BYTES : LOOKUP_RANGE_BYTES);
+          readRange(view, range, Math.min(rangeBytes, request.getMaxBytes() - sizeBytes));
       response.addRanges(result);
       sizeBytes += result.getSerializedSize();
       if (request.getIsBulk() && !result.getToKey().equals(range.getToKey())) {

@@ -18,8 +18,10 @@ import java.util.function.BooleanSupplier;
 
 /** Sends the requests of a replica that is catching up. Its waits end when the replica closes. */
 final class CatchUpClient {
+  /** The limit of a response with a part of an archive or with histories. */
+  static final int MAX_BATCH_BYTES = 2 << 20;
 
-  private static final Duration BULK_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration BULK_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(100);
   private static final int RETRY_POLL_COUNT = 10;
 
@@ -33,8 +35,14 @@ final class CatchUpClient {
 
   /** Each timeout moves the calling thread to the end of the queue of {@code permits}. */
   void acquirePermit(Semaphore permits) {
+    acquirePermit(permits, () -> {});
+  }
+
+  /** Runs {@code idleTask} several times a second until it has the permit. */
+  void acquirePermit(Semaphore permits, Runnable idleTask) {
     while (!Uninterruptibles.tryAcquireUninterruptibly(permits, CLOSE_POLL_INTERVAL)) {
       checkOpen();
+      idleTask.run();
     }
   }
 

@@ -34,9 +34,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Serves peers that are catching up. It answers whether or not this replica has joined. */
 public final class CatchUpService {
-
-  private static final int MAX_RESPONSE_BYTES = 2 << 20;
-
   @FunctionalInterface
   private interface BlockingHandler<Q, R> {
     R handleRequest(Q request) throws IOException;
@@ -117,9 +114,10 @@ public final class CatchUpService {
           context.nodeName(),
           request.getStoreIndex());
       for (int index = 0;
-          index < request.getHistoriesCount() && sizeBytes < MAX_RESPONSE_BYTES;
+          index < request.getHistoriesCount() && sizeBytes < request.getMaxBytes();
           index++) {
-        CopiedHistory history = readHistory(view, request.getHistories(index));
+        CopiedHistory history =
+            readHistory(view, request.getHistories(index), request.getMaxBytes() - sizeBytes);
         response.addHistories(history);
         sizeBytes += history.getSerializedSize();
       }
@@ -127,7 +125,8 @@ public final class CatchUpService {
     return response.build();
   }
 
-  private static CopiedHistory readHistory(StoreView view, HistoryReference reference) {
+  private static CopiedHistory readHistory(
+      StoreView view, HistoryReference reference, long maxBytes) {
     var page = CopiedHistory.newBuilder().setFirstSequence(reference.getFirstSequence());
     var sizeBytes = new AtomicLong();
     try {
@@ -141,7 +140,7 @@ public final class CatchUpService {
               return false;
             }
             page.addEvents(UnsafeByteOperations.unsafeWrap(event));
-            return sizeBytes.addAndGet(event.length) < MAX_RESPONSE_BYTES;
+            return sizeBytes.addAndGet(event.length) < maxBytes;
           });
     } catch (UnreadableHistoryException _) {
       // The page ends before the damaged chunk, which another peer can supply.

@@ -44,8 +44,8 @@ public final class CheckpointDownloader {
   private static final Logger logger = LoggerFactory.getLogger(CheckpointDownloader.class);
   private static final int MAX_CHUNK_ATTEMPT_COUNT = 10;
 
-  /** An archive of up to about 4 MiB is copied at once, so that its replica needs no peer. */
-  private static final int EAGER_ARCHIVE_BATCH_COUNT = 2;
+  /** An archive of up to this size is copied at once, so that its replica needs no peer. */
+  private static final int EAGER_ARCHIVE_BYTES = 4 << 20;
 
   private final ReplicaContext context;
   private final ShardLog log;
@@ -162,9 +162,7 @@ public final class CheckpointDownloader {
       startImport(store, manifest);
       long sizeBytes = importChunks(peerName, manifest.getCheckpointId(), store);
       var copier = new ArchiveCopier(context, store, manifest, client, copyScheduler);
-      for (int count = 0;
-          count < EAGER_ARCHIVE_BATCH_COUNT && copier.hasMissingRecords();
-          count++) {
+      while (copier.getCopiedBytes() < EAGER_ARCHIVE_BYTES && copier.hasMissingRecords()) {
         copyArchiveBatch(copier, peerName);
       }
       logger.info(
@@ -255,6 +253,18 @@ public final class CheckpointDownloader {
         .toList();
   }
 
+  private CompletableFuture<ReadChunkResponse> requestChunk(
+      String peerName, ReadChunkRequest.Builder request) {
+    return copyScheduler
+        .getWindow(peerName)
+        .sendRequest(
+            CheckpointReader.MAX_PENDING_CHUNK_COUNT,
+            CheckpointReader.MAX_CHUNK_BYTES,
+            maxBytes ->
+                client.sendBulkRequest(
+                    peerName, RpcMethod.READ_CHUNK, request.setMaxBytes(maxBytes).build()));
+  }
+
   private long importChunks(String peerName, long checkpointId, RocksStateStore store)
       throws CatchUpException {
     var pendingChunks = new ArrayDeque<CompletableFuture<ReadChunkResponse>>();
@@ -264,12 +274,11 @@ public final class CheckpointDownloader {
     long sizeBytes = 0;
     while (true) {
       while (pendingChunks.size() < windowSize) {
-        ReadChunkRequest request =
+        ReadChunkRequest.Builder request =
             ReadChunkRequest.newBuilder()
                 .setCheckpointId(checkpointId)
-                .setChunkIndex(importedChunkCount + pendingChunks.size())
-                .build();
-        pendingChunks.add(client.sendBulkRequest(peerName, RpcMethod.READ_CHUNK, request));
+                .setChunkIndex(importedChunkCount + pendingChunks.size());
+        pendingChunks.add(requestChunk(peerName, request));
       }
       ReadChunkResponse chunk;
       try {
@@ -278,7 +287,7 @@ public final class CheckpointDownloader {
         if (++failureCount == MAX_CHUNK_ATTEMPT_COUNT) {
           throw e;
         }
-        // On a slow link, the last requests of a full window time out behind the first.
+        // A repeated chunk keeps its size, for which the link may have become too slow.
         windowSize = 1;
         pendingChunks.clear();
         client.delayRetry();

@@ -94,7 +94,7 @@ public final class CheckpointExporter {
     if (export == null) {
       throw new IOException("checkpointId=%d is not open".formatted(request.getCheckpointId()));
     }
-    return export.getCheckpoint().readChunk(request.getChunkIndex());
+    return export.getCheckpoint().readChunk(request.getChunkIndex(), request.getMaxBytes());
   }
 
   ReadArchiveResponse readArchive(ReadArchiveRequest request) {

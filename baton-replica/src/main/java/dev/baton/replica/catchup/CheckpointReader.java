@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a checkpoint in chunks: a view without the archive and the histories of finished tasks. */
 final class CheckpointReader {
   static final int MAX_PENDING_CHUNK_COUNT = 16;
-  private static final int CHUNK_BYTES = 512 << 10;
+  static final int MAX_CHUNK_BYTES = 512 << 10;
 
   private final StoreView view;
   private final Iterator<KeyRange> laterRanges;
@@ -35,7 +35,7 @@ final class CheckpointReader {
   }
 
   /** A lost connection makes the receiver repeat and skip indexes within its window. */
-  synchronized ReadChunkResponse readChunk(long chunkIndex) {
+  synchronized ReadChunkResponse readChunk(long chunkIndex, int maxBytes) {
     checkState(
         chunkIndex >= nextChunkIndex - recentChunks.size()
             && chunkIndex < nextChunkIndex + MAX_PENDING_CHUNK_COUNT,
@@ -46,14 +46,14 @@ final class CheckpointReader {
       // A failed read has consumed a range, so a later one would skip keys.
       checkState(!isReadIncomplete, "An earlier read of this checkpoint has failed");
       isReadIncomplete = true;
-      recentChunks.put(nextChunkIndex, readNextChunk());
+      recentChunks.put(nextChunkIndex, readNextChunk(maxBytes));
       isReadIncomplete = false;
       recentChunks.remove(nextChunkIndex - MAX_PENDING_CHUNK_COUNT);
     }
     return requireNonNull(recentChunks.get(chunkIndex));
   }
 
-  private ReadChunkResponse readNextChunk() {
+  private ReadChunkResponse readNextChunk(int maxBytes) {
     if (nextRange == null) {
       return ReadChunkResponse.getDefaultInstance();
     }
@@ -70,9 +70,9 @@ final class CheckpointReader {
             chunk
                 .addKeys(UnsafeByteOperations.unsafeWrap(key))
                 .addValues(UnsafeByteOperations.unsafeWrap(value));
-            return sizeBytes.addAndGet(key.length + value.length) < CHUNK_BYTES;
+            return sizeBytes.addAndGet(key.length + value.length) < maxBytes;
           });
-      if (sizeBytes.get() >= CHUNK_BYTES) {
+      if (sizeBytes.get() >= maxBytes) {
         nextRange = range.resumeAfter(chunk.getKeys(chunk.getKeysCount() - 1));
         break;
       }

@@ -171,6 +171,10 @@ public final class HistoryBackfill {
       client.checkOpen();
       repair.repairDamagedChunks();
       copyScheduler.awaitCheckpoints(client);
+      // The recent histories do not wait, because the log is retained for them.
+      if (store.getRecentBackfillCursor() == null) {
+        copyScheduler.awaitArchives(client, repair::repairDamagedChunks);
+      }
       var cursors = new ArrayList<byte[]>();
       var requests = new ArrayList<HistoryCopier.Request>();
       try (var _ = copyScheduler.startWork();

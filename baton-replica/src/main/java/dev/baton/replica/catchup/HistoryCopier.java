@@ -139,7 +139,13 @@ final class HistoryCopier {
     return client
         .awaitResponse(
             context.isReachable(peerName)
-                ? client.sendBulkRequest(peerName, RpcMethod.READ_HISTORY, message.build())
+                ? copyScheduler.requestBatch(
+                    peerName,
+                    maxBytes ->
+                        client.sendBulkRequest(
+                            peerName,
+                            RpcMethod.READ_HISTORY,
+                            message.setMaxBytes(maxBytes).build()))
                 : CompletableFuture.failedFuture(new PeerUnreachableException(peerName)))
         .getHistoriesList();
   }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class CopySchedulerTest {
@@ -32,6 +34,31 @@ class CopySchedulerTest {
     }
 
     scheduler.awaitCheckpoints(closedClient);
+  }
+
+  @Test
+  void copiesThreeArchivesAtOnceAndDefersHistoriesMeanwhile() {
+    var closedClient = new CatchUpClient(/* channel= */ null, () -> true);
+
+    try (var _ = scheduler.startArchive(closedClient, () -> {});
+        var _ = scheduler.startArchive(closedClient, () -> {});
+        var _ = scheduler.startArchive(closedClient, () -> {})) {
+      assertThatThrownBy(() -> scheduler.startArchive(closedClient, () -> {}))
+          .isInstanceOf(CancellationException.class);
+      assertThatThrownBy(() -> scheduler.awaitArchives(closedClient, () -> {}))
+          .isInstanceOf(CancellationException.class);
+    }
+
+    scheduler.awaitArchives(closedClient, () -> {});
+  }
+
+  @Test
+  void endsWaitForLongCompactionWhenReplicaStops() {
+    var checkCount = new AtomicInteger();
+    var client = new CatchUpClient(/* channel= */ null, () -> checkCount.incrementAndGet() > 3);
+
+    assertThatThrownBy(() -> scheduler.countCompactions(client, Duration.ofDays(1)))
+        .isInstanceOf(CancellationException.class);
   }
 
   private void adjustRate(int count) {

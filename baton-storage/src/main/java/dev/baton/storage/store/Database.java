@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -198,6 +199,13 @@ final class Database implements AutoCloseable {
 
   int countUnmergedFiles(Family family) throws RocksDBException {
     return Integer.parseInt(database.getProperty(getHandle(family), "rocksdb.num-files-at-level0"));
+  }
+
+  /** Returns the CPU time of the flushes and compactions that have ended since the opening. */
+  Duration readCompactionTime(Family family) throws RocksDBException {
+    Map<String, String> statistics = database.getMapProperty(getHandle(family), "rocksdb.cfstats");
+    String seconds = requireNonNull(statistics.get("compaction.Sum.CompMergeCPU"));
+    return Duration.ofMillis(Math.round(Double.parseDouble(seconds) * 1000));
   }
 
   Snapshot createSnapshot() {

@@ -191,9 +191,14 @@ public final class PartialArchive implements StateReader {
   public synchronized void importRange(KeyRange range, List<Mutation> records) {
     if (!records.isEmpty()) {
       Set<ByteString> writtenKeys = listWrittenKeys(range);
+      boolean isRangeMissing = isEntirelyMissing(range);
       store.importValues(
           records.stream()
-              .filter(record -> isMissing(record.key()))
+              .filter(
+                  record ->
+                      isRangeMissing
+                          ? !keys.isLiveAttachment(record.key())
+                          : isMissing(record.key()))
               .filter(
                   record -> !writtenKeys.contains(UnsafeByteOperations.unsafeWrap(record.key())))
               .toList());
@@ -218,6 +223,12 @@ public final class PartialArchive implements StateReader {
     }
     synchronized (missingKeys) {
       return missingKeys.contains(new Key(UnsafeByteOperations.unsafeWrap(key)));
+    }
+  }
+
+  private boolean isEntirelyMissing(KeyRange range) {
+    synchronized (missingKeys) {
+      return missingKeys.encloses(convertRange(range));
     }
   }
 

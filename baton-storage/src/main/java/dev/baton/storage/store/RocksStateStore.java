@@ -17,6 +17,7 @@ import dev.baton.protocol.Messages;
 import dev.baton.storage.format.SnapshotDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -326,6 +327,13 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     var fileCount = new AtomicInteger();
     runOperation(() -> fileCount.setPlain(database.countUnmergedFiles(Family.INDEX)));
     return fileCount.getPlain() > MAX_UNMERGED_FILE_COUNT;
+  }
+
+  /** Returns the CPU time of the index's flushes and compactions since the store was opened. */
+  public Duration readIndexCompactionTime() {
+    var time = new AtomicReference<Duration>();
+    runOperation(() -> time.setPlain(database.readCompactionTime(Family.INDEX)));
+    return requireNonNull(time.getPlain());
   }
 
   /** Atomically applies mutations that belong to no log entry. Any thread may call this. */

@@ -46,6 +46,15 @@ public final class StoreResources implements Closeable {
   private static final long INDEX_BASE_LEVEL_BYTES = 8L << 20;
 
   /**
+   * The size of a file in the index's first two levels. A larger one would span all keys, so that
+   * each flush of an archive's import would rewrite everything that has been imported.
+   */
+  private static final long INDEX_BASE_FILE_BYTES = 2L << 20;
+
+  /** Almost the ratio of the levels' sizes, so that none has more than about 60 files. */
+  private static final int INDEX_FILE_SIZE_MULTIPLIER = 8;
+
+  /**
    * Holds the tasks that change. Sleeping ones then lie in a level that few compactions rewrite.
    */
   private static final long LIVE_BASE_LEVEL_BYTES = 16L << 20;
@@ -123,7 +132,7 @@ public final class StoreResources implements Closeable {
         // Equally loaded shards flush and compact at the same time, and must not take every core.
         .setMaxBackgroundJobs(
             Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3), 2, 8))
-        // One descriptor for each 64 MiB. With any limit, lookups in a larger store reopen files.
+        // One descriptor for each file. With any limit, lookups in a larger store reopen files.
         .setMaxOpenFiles(-1)
         .setMaxFileOpeningThreads(1)
         .setTableCacheNumshardbits(2)
@@ -163,6 +172,8 @@ public final class StoreResources implements Closeable {
               .setBottommostCompressionOptions(
                   register(new CompressionOptions()).setLevel(1).setEnabled(true))
               .setMaxBytesForLevelBase(INDEX_BASE_LEVEL_BYTES)
+              .setTargetFileSizeBase(INDEX_BASE_FILE_BYTES)
+              .setTargetFileSizeMultiplier(INDEX_FILE_SIZE_MULTIPLIER)
               .setMemtableWholeKeyFiltering(true)
               .setMemtablePrefixBloomSizeRatio(0.002);
       // Each flush spans the oldest and the newest tasks, so it overlaps the whole base level.
