@@ -7,4 +7,6 @@ faults:
   - {at: 6s, duration: 30s, inject: {kind: overload, read_multiplier: 5}}
 expect:
   owners_unchanged: false
-  overload: {min_surge_calls_per_second: 6750}
+  # The surge has only reads, so no write needs to be refused.
+  overload_refused: false
+  overload: {min_surge_calls_per_second: 6750, surge_refused: true}

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxCallDelayP99 the same for the 99th percentile
  * @param maxDelayedStaleCalls how many calls a fault may hold up until their epoch is superseded
  * @param staleWorkRefused a stale or isolated process must have been refused something
- * @param overloadRefused a start must have been refused with 429
+ * @param overloadRefused a start, an awaited signal or a decision must have been refused with 429
  * @param ownersUnchanged no task may change its owner, as it does in a false takeover
  * @param queryCapRespected no status query may exceed the cap of its provider
  */
@@ -60,18 +60,22 @@ public record Expectations(
    * @param minSurgeCallsPerSecond for those of them with an overload fault
    * @param maxCallDelayP99 at the providers that have no fault of their own
    * @param maxRecovery for a period that follows a heal, unless an overload fault is active
+   * @param surgeRefused each period with an overload fault must have a 429 reply, to a request of
+   *     any kind
    */
   public record OverloadLimits(
       double minCallsPerSecond,
       double minSurgeCallsPerSecond,
       @Nullable Duration maxCallDelayP99,
-      @Nullable Duration maxRecovery) {
+      @Nullable Duration maxRecovery,
+      boolean surgeRefused) {
     OverloadLimits withScale(double factor) {
       return new OverloadLimits(
           minCallsPerSecond * factor,
           minSurgeCallsPerSecond * factor,
           maxCallDelayP99,
-          maxRecovery);
+          maxRecovery,
+          surgeRefused);
     }
   }
 

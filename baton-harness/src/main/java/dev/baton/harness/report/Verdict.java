@@ -89,7 +89,7 @@ final class Verdict {
         "No stale commit or call was refused");
     requireThat(
         !expectations.overloadRefused() || findings.getCount(Counter.OVERLOAD_REFUSALS) > 0,
-        "No request was refused with 429");
+        "No write was refused with 429");
   }
 
   private void checkFaultCoverage(FaultEvent fault) {
@@ -203,6 +203,9 @@ final class Verdict {
                 formatNumber(period.callsPerSecond(), 0),
                 subject,
                 formatNumber(minCallsPerSecond, 0)));
+    requireThat(
+        !limits.surgeRefused() || !period.hasOverload() || period.refusalsPerSecond() > 0,
+        "No request was refused with 429" + subject);
     if (period.callDelay().count() > 0) {
       requireAtMost(
           "The call delay p99" + subject,

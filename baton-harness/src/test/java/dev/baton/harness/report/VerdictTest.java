@@ -100,7 +100,7 @@ class VerdictTest {
             "1 tasks changed their owner",
             "1 status queries exceeded the cap of airline",
             "No stale commit or call was refused",
-            "No request was refused with 429");
+            "No write was refused with 429");
   }
 
   @Test
@@ -125,7 +125,8 @@ class VerdictTest {
             null,
             null,
             null,
-            new Expectations.OverloadLimits(0, 5, Duration.ofSeconds(1), Duration.ofSeconds(10)),
+            new Expectations.OverloadLimits(
+                0, 5, Duration.ofSeconds(1), Duration.ofSeconds(10), /* surgeRefused= */ true),
             0,
             false,
             false,
@@ -135,6 +136,7 @@ class VerdictTest {
     assertThat(history.createReport(directory, expectations).failures())
         .containsExactly(
             "The providers completed 0 calls/s from 10 s (<fault> of a), expected at least 5",
+            "No request was refused with 429 from 10 s (<fault> of a)",
             "The call delay p99 from 10 s (<fault> of a) is 2.00 s, expected at most 1.00 s",
             "The recovery from 25 s (no fault) is 12.00 s, expected at most 10.00 s");
   }
