@@ -81,7 +81,7 @@ public final class Shard {
   public void loadState(StateStore store) {
     stopLeading();
     replica.suspects().clear();
-    ShardState state = new ShardState(store);
+    var state = new ShardState(store, replica.settings().shard(), replica.settings().shardCount());
     loaded =
         new LoadedState(
             state, new StateMachine(replica.settings().clusterName(), state, ApplyObserver.NONE));

@@ -24,7 +24,10 @@ public final class ShardState {
    * The log makes the state durable, and one write for many entries stores each task once. Under
    * load, a snapshot usually comes before these limits. See journal/write-behind.md.
    */
-  private static final long SAVE_INTERVAL_MILLIS = 20_000;
+  private static final long MIN_SAVE_INTERVAL_MILLIS = 20_000;
+
+  /** Each shard has its own interval, because simultaneous saves would block the shard threads. */
+  private static final long SAVE_INTERVAL_SPREAD_MILLIS = 10_000;
 
   /** Bounds the time for which a save occupies the shard's thread. */
   private static final int MAX_UNSAVED_RECORD_COUNT = 25_000;
@@ -47,6 +50,7 @@ public final class ShardState {
   private final StopLog stops = new StopLog();
   private final ShardRecord.Builder record =
       ShardRecord.newBuilder().setFormatVersion(FormatVersions.OLDEST_LOG_ENTRY);
+  private final long saveIntervalMillis;
   private long unsavedIndex;
   private long savedAtMillis;
 
@@ -58,8 +62,14 @@ public final class ShardState {
 
   /** Loads the metadata of the live tasks in {@code store}. */
   public ShardState(StateStore store) {
-    this.store = store;
+    this(store, /* shard= */ 0, /* shardCount= */ 1);
+  }
 
+  /** As the other constructor. {@code shard} and {@code shardCount} select the save interval. */
+  public ShardState(StateStore store, int shard, int shardCount) {
+    this.store = store;
+    saveIntervalMillis =
+        MIN_SAVE_INTERVAL_MILLIS + SAVE_INTERVAL_SPREAD_MILLIS * shard / shardCount;
     transaction = new StateTransaction(store);
     ownership = new OwnershipTable(transaction, memory);
     tasks = new TaskTable(transaction, ownership, timers, events, memory);
@@ -269,7 +279,7 @@ public final class ShardState {
     timers.advanceWheel(getTimeMillis());
     steps.indexOverdueSteps(getTimeMillis());
     unsavedIndex = appliedIndex;
-    if (getTimeMillis() - savedAtMillis >= SAVE_INTERVAL_MILLIS
+    if (getTimeMillis() - savedAtMillis >= saveIntervalMillis
         || tasks.getUnsavedTaskCount() + transaction.getMutationCount() >= MAX_UNSAVED_RECORD_COUNT
         || transaction.getValueBytes() >= MAX_UNSAVED_BYTES) {
       saveChanges();
