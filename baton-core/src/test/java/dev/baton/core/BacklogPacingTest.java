@@ -193,8 +193,8 @@ class BacklogPacingTest extends ShardFixture {
   }
 
   @Test
-  void drainsLateTimersAtHalfTheUsualRateWhileTheServerStaysAtItsTarget() {
-    allowance = Allowance.UNLIMITED.withCpuRatio(1).withPressure(Resource.COMMITS, 100);
+  void drainsLateTimersAtTheUsualRateUnderAnyPressure() {
+    allowance = OVERLOADED;
     for (int index = 0; index < 4_000; index++) {
       startTask("task-" + index);
       scheduleStep("task-" + index, 0, buildSleep(Duration.ofMillis(10L * index + 10)));
@@ -202,9 +202,28 @@ class BacklogPacingTest extends ShardFixture {
 
     advanceClock(Duration.ofSeconds(8));
     takeOver();
-    runSeconds(14);
+    runSeconds(5);
 
-    assertThat(countFiredTimers()).isEqualTo(2_300);
+    assertThat(countFiredTimers()).isEqualTo(1_400);
+  }
+
+  @Test
+  void defersTheUsualTimersOldestFirstWhileRunningTasksExceedTheCapacity() {
+    for (int index = 0; index < 3_000; index++) {
+      startTask("task-" + index);
+      scheduleStep("task-" + index, 0, buildSleep(Duration.ofMillis(20L * index + 20)));
+    }
+    runSeconds(30);
+    allowance = OVERLOADED.withTimerShare(0);
+
+    runSeconds(20);
+
+    // 50 are due each second, of which two fifths fire, and the bucket holds at most 100.
+    assertThat(countFiredTimers()).isBetween(1_900L, 2_000L);
+    assertThat(getSnapshot("task-1900").getEventsList()).anyMatch(HistoryEvent::hasStepCompleted);
+    allowance = OVERLOADED;
+    runSeconds(11);
+    assertThat(countFiredTimers()).isEqualTo(3_000);
   }
 
   @Test

@@ -247,9 +247,9 @@ public final class BatonServer implements Closeable {
             LoadMonitor.TICK_INTERVAL,
             () -> {
               loadMonitor.tick();
-              admission.setPeerLoads(directory.listLeadingPeerLoads());
+              admission.setPeerLoads(directory.listLeadingPeerLoads(), directory.getPeerCount());
               admission.setLinkDelayMillis(balancer.getLinkDelayMillis());
-              admission.updateLoad(loadMonitor.getLoad());
+              admission.updateLoad(loadMonitor.getLoad(), System.nanoTime());
             });
     logger.info(
         "Started node={} region={} address={} listen_address={}",

@@ -96,7 +96,8 @@ final class ServerProcess {
             .setCpuUsedMillicores(500)
             .setCpuAvailableMillicores(1_000)
             .setCommits(StageDelay.newBuilder().setStandingMillis(delayMillis))
-            .build());
+            .build(),
+        nowMillis * 1_000_000);
     return admission.getAllowance();
   }
 

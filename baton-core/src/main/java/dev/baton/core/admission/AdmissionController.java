@@ -29,6 +29,9 @@ public final class AdmissionController {
 
   private static final long CONGESTED_HTTP_MILLIS = 500;
 
+  /** Covers a server with a quarter of the reads that also gets those of the largest region. */
+  private static final double FAILOVER_READ_MARGIN = 4;
+
   private static final long MIN_LARGE_BODY_BYTES = 64 << 10;
 
   /** Gives large bodies a reserve of 16 MiB, and a minimum rate of 1 MiB a second. */
@@ -41,6 +44,7 @@ public final class AdmissionController {
   private final Map<WorkClass, ShareSampler> samplers = new EnumMap<>(WorkClass.class);
   private final ShareSampler forwardedReadSampler = new ShareSampler();
   private final DecayingRate refusedStarts = new DecayingRate(Duration.ofSeconds(1));
+  private final SustainedPressure sustainedPressure = new SustainedPressure();
   private final AtomicLong pendingBytes = new AtomicLong();
   private volatile @Nullable Pressure exhaustedStorage;
   private volatile Allowance allowance = Allowance.UNLIMITED;
@@ -53,28 +57,40 @@ public final class AdmissionController {
   }
 
   /** Recomputes the allowance. The delays are standing ones, so a burst or a pause is no load. */
-  public void updateLoad(ServerLoad load) {
+  public synchronized void updateLoad(ServerLoad load, long nowNanos) {
     long httpMillis = load.getHttp().getStandingMillis();
     var cluster = new ClusterDelay(load, peerLoads);
     Pressure storage = exhaustedStorage;
-    Allowance updated =
+    Allowance threads =
         Allowance.UNLIMITED
             .withBacklogGrowthLimit(BacklogGrowth.computeLimit(cluster))
             .withMeanDelayMillis(cluster.computeMeanMillis())
             .withCpuRatio(ClusterDelay.computeCpuRatio(load))
-            .withPressure(Resource.HTTP_THREADS, Math.min(httpMillis, MAX_HTTP_MILLIS_FOR_SHARDS))
             .withPressure(Resource.SHARD_THREADS, load.getShardThreads().getStandingMillis())
             .withPressure(Resource.RAFT_THREAD, load.getRaft().getStandingMillis())
-            .withPressure(Resource.COMMITS, load.getCommits().getStandingMillis())
             .withPressure(Resource.WORKERS, load.getWorkers().getStandingMillis());
+    // Fewer tasks would not shorten a delay of commits that a link or a disk causes.
+    sustainedPressure.recordPressure(threads.getPressure(WorkClass.START), nowNanos);
+    Allowance updated =
+        threads
+            .withUsualRatio(WorkClass.START, sustainedPressure.getStartRatio())
+            .withTimerShare(sustainedPressure.computeTimerShare())
+            .withPressure(Resource.HTTP_THREADS, Math.min(httpMillis, MAX_HTTP_MILLIS_FOR_SHARDS))
+            .withPressure(Resource.COMMITS, load.getCommits().getStandingMillis());
     allowance =
         storage == null ? updated : updated.withPressure(storage.resource(), storage.value());
     httpDelayMillis = httpMillis;
   }
 
-  /** Sets the loads of the other servers that lead shards. They count from the next update. */
-  public void setPeerLoads(List<ServerLoad> loads) {
+  /**
+   * Sets the loads of those of the {@code peerCount} other servers that lead shards. They count
+   * from the next update. A server that leads none is down, catching up or slow, so its clients'
+   * reads are no surge here.
+   */
+  public synchronized void setPeerLoads(List<ServerLoad> loads, int peerCount) {
     peerLoads = loads;
+    readLimiter.setUsualRateMargin(
+        loads.size() < peerCount ? FAILOVER_READ_MARGIN : WorkClass.READ.getUsualRateMargin());
   }
 
   /** Sets the lag of this server's replicas if slow links cause it, and otherwise 0. */

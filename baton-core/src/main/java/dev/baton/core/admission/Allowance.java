@@ -12,9 +12,11 @@ public final class Allowance {
   public static final Allowance UNLIMITED =
       new Allowance(
           Arrays.stream(CLASSES).map(unused -> Pressure.NONE).toArray(Pressure[]::new),
+          new double[CLASSES.length],
           0,
           0,
-          BacklogGrowth.MAX_FACTOR);
+          BacklogGrowth.MAX_FACTOR,
+          1);
 
   /** A saturated CPU proves no overload: compilers use it, and batches grow with the load. */
   private static final double MIN_GROWTH_GAIN = 1;
@@ -31,13 +33,23 @@ public final class Allowance {
   /** The highest pressure on each class, by its ordinal. */
   private final Pressure[] pressures;
 
-  private final double cpuRatio;
+  /** The pressure ratio that limits each class's usual rate, by its ordinal. */
+  private final double[] usualRatios;
 
+  private final double cpuRatio;
   private final long meanDelayMillis;
   private final double backlogGrowthLimit;
+  private final double timerShare;
 
   private Allowance(
-      Pressure[] pressures, double cpuRatio, long meanDelayMillis, double backlogGrowthLimit) {
+      Pressure[] pressures,
+      double[] usualRatios,
+      double cpuRatio,
+      long meanDelayMillis,
+      double backlogGrowthLimit,
+      double timerShare) {
+    this.timerShare = timerShare;
+    this.usualRatios = usualRatios;
     this.meanDelayMillis = meanDelayMillis;
     this.backlogGrowthLimit = backlogGrowthLimit;
     this.pressures = pressures;
@@ -49,17 +61,36 @@ public final class Allowance {
     double ratio = resource.computeRatio(value);
     // On saturated cores, any work that is refused makes room for the delayed stage.
     boolean isCpuShared = cpuRatio >= SATURATED_CPU_RATIO && resource.dependsOnCpu();
-    Pressure[] raised = null;
+    Allowance raised = this;
     for (WorkClass workClass : CLASSES) {
-      if ((resource.limitsClass(workClass) || (isCpuShared && workClass != WorkClass.CONTROL))
-          && ratio > getRatio(workClass)) {
-        raised = raised == null ? pressures.clone() : raised;
-        raised[workClass.ordinal()] = new Pressure(resource, value);
+      if (resource.limitsClass(workClass) || (isCpuShared && workClass != WorkClass.CONTROL)) {
+        raised = raised.withUsualRatio(workClass, ratio * resource.getUsualRateWeight(workClass));
+        if (ratio > getRatio(workClass)) {
+          raised = raised.withHighestPressure(workClass, new Pressure(resource, value));
+        }
       }
     }
-    return raised == null
-        ? this
-        : new Allowance(raised, cpuRatio, meanDelayMillis, backlogGrowthLimit);
+    return raised;
+  }
+
+  private Allowance withHighestPressure(WorkClass workClass, Pressure pressure) {
+    Pressure[] raised = pressures.clone();
+    raised[workClass.ordinal()] = pressure;
+    return new Allowance(
+        raised, usualRatios, cpuRatio, meanDelayMillis, backlogGrowthLimit, timerShare);
+  }
+
+  /**
+   * Returns this allowance, with the usual rate of {@code workClass} limited by {@code ratio} too.
+   */
+  Allowance withUsualRatio(WorkClass workClass, double ratio) {
+    if (ratio <= usualRatios[workClass.ordinal()]) {
+      return this;
+    }
+    double[] raised = usualRatios.clone();
+    raised[workClass.ordinal()] = ratio;
+    return new Allowance(
+        pressures, raised, cpuRatio, meanDelayMillis, backlogGrowthLimit, timerShare);
   }
 
   /**
@@ -67,12 +98,13 @@ public final class Allowance {
    * of a surge. It must be set before the pressures.
    */
   public Allowance withCpuRatio(double newCpuRatio) {
-    return new Allowance(pressures, newCpuRatio, meanDelayMillis, backlogGrowthLimit);
+    return new Allowance(
+        pressures, usualRatios, newCpuRatio, meanDelayMillis, backlogGrowthLimit, timerShare);
   }
 
   /** {@code limit} is from {@link BacklogGrowth}, and concerns only a {@link BacklogPacer}. */
   public Allowance withBacklogGrowthLimit(double limit) {
-    return new Allowance(pressures, cpuRatio, meanDelayMillis, limit);
+    return new Allowance(pressures, usualRatios, cpuRatio, meanDelayMillis, limit, timerShare);
   }
 
   /**
@@ -80,7 +112,20 @@ public final class Allowance {
    * after a pause, so it limits only surges and no class's usual rate.
    */
   public Allowance withMeanDelayMillis(long millis) {
-    return new Allowance(pressures, cpuRatio, millis, backlogGrowthLimit);
+    return new Allowance(pressures, usualRatios, cpuRatio, millis, backlogGrowthLimit, timerShare);
+  }
+
+  /** {@code share} is from {@link SustainedPressure}. */
+  public Allowance withTimerShare(double share) {
+    return new Allowance(
+        pressures, usualRatios, cpuRatio, meanDelayMillis, backlogGrowthLimit, share);
+  }
+
+  /**
+   * Returns 1 unless the running tasks exceed the capacity, and 0 for the lowest rate of timers.
+   */
+  public double getTimerShare() {
+    return timerShare;
   }
 
   double getBacklogGrowthLimit() {
@@ -98,7 +143,7 @@ public final class Allowance {
 
   /** Returns the fraction of the class's usual rate that is admitted, from 0 to 1. */
   public double getShare(WorkClass workClass) {
-    return workClass.computeShare(getRatio(workClass));
+    return workClass.computeShare(usualRatios[workClass.ordinal()]);
   }
 
   /**
@@ -124,7 +169,8 @@ public final class Allowance {
 
   /** Returns whether all work of the class is refused, even a short burst. */
   public boolean isCutOff(WorkClass workClass) {
-    return getRatio(workClass) >= workClass.getCutoffRatio();
+    return usualRatios[workClass.ordinal()] >= workClass.getCutoffRatio()
+        || (workClass == WorkClass.START && timerShare < 1);
   }
 
   /** Returns a sentence without its subject and period, such as "limits reads: its heap ...". */
@@ -133,7 +179,11 @@ public final class Allowance {
   }
 
   String describeCause(WorkClass workClass) {
-    return findSurgeCause(workClass).orElse("their rate is far above the usual one");
+    return findSurgeCause(workClass)
+        .orElse(
+            getShare(workClass) < 1
+                ? "its threads have been delayed for several seconds"
+                : "their rate is far above the usual one");
   }
 
   /** As {@link #findLimitingCause}, and includes the mean delay. */

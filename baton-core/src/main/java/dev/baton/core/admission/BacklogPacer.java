@@ -45,7 +45,7 @@ public final class BacklogPacer {
   private int peakBacklogCount;
   private boolean isPacing;
   private boolean isUnlimited;
-  private double externalUsualRatePerSecond;
+  private double minRatePerSecond;
   private double tokenCount;
   private double burstCount;
 
@@ -103,13 +103,11 @@ public final class BacklogPacer {
     }
   }
 
-  /** For a stream whose usual work does not pass this pacer. */
-  public void setUsualRatePerSecond(double ratePerSecond) {
-    externalUsualRatePerSecond = ratePerSecond;
-  }
-
-  private double getUsualRatePerSecond() {
-    return Math.max(externalUsualRatePerSecond, usualRate.getRatePerSecond(unpacedNanos));
+  /**
+   * Guarantees a rate under any pressure, for a stream whose usual work does not pass this pacer.
+   */
+  public void setMinRatePerSecond(double ratePerSecond) {
+    minRatePerSecond = ratePerSecond;
   }
 
   private double computeRatePerSecond(Allowance allowance) {
@@ -119,12 +117,12 @@ public final class BacklogPacer {
         Math.clamp(growthFactor, RESERVED_USUAL_FRACTION * allowance.getShare(BACKLOG), 1);
     double baseRate =
         Math.max(
-            usualFraction * getUsualRatePerSecond(),
+            usualFraction * usualRate.getRatePerSecond(unpacedNanos),
             allowance.getGrowthFactor(BACKLOG) * INITIAL_RATE_PER_SECOND);
     double surgeRate = growthFactor * recentRate.getRatePerSecond(updatedAtNanos);
     double guaranteedRate =
         ARRIVAL_RATE_MARGIN * arrivalRate.getRatePerSecond(updatedAtNanos)
             + Math.max(MIN_RATE_PER_SECOND, peakBacklogCount / MAX_DRAIN_SECONDS);
-    return Math.max(guaranteedRate, Math.max(baseRate, surgeRate));
+    return Math.max(Math.max(minRatePerSecond, guaranteedRate), Math.max(baseRate, surgeRate));
   }
 }

@@ -52,6 +52,8 @@ public final class RateLimiter {
   /** Falls in a takeover by as much as the delayed requests then raise it. */
   private final DecayingRate shortTermRate = new DecayingRate(Duration.ofSeconds(4));
 
+  private double usualRateMargin;
+  private double usualLimitPerSecond = Double.POSITIVE_INFINITY;
   private double usualPerSecond = MIN_RATE_PER_SECOND;
 
   /** The recent rate without its bursts, each of which would otherwise raise the limit. */
@@ -65,6 +67,17 @@ public final class RateLimiter {
 
   public RateLimiter(WorkClass workClass) {
     this.workClass = workClass;
+    usualRateMargin = workClass.getUsualRateMargin();
+  }
+
+  /** Replaces {@link WorkClass#getUsualRateMargin}. */
+  void setUsualRateMargin(double margin) {
+    usualRateMargin = margin;
+  }
+
+  /** Makes the work above {@code ratePerSecond} a surge, once the stream has a history. */
+  void setMaxUsualRatePerSecond(double ratePerSecond) {
+    usualLimitPerSecond = Math.max(MIN_RATE_PER_SECOND, ratePerSecond);
   }
 
   /** Returns whether one unit of work is admitted, and counts it. */
@@ -86,10 +99,10 @@ public final class RateLimiter {
               recentPerSecond,
               sustainedPerSecond * Math.exp(Math.max(0, growthFactor - 1) * elapsedSeconds));
       // The mean of a stream that began with a flood is no usual rate.
-      double margin = isLearning ? 1 : workClass.getUsualRateMargin();
+      double margin = isLearning ? 1 : usualRateMargin;
       double limitPerSecond =
           Math.max(
-              allowance.getShare(workClass) * margin * usualPerSecond,
+              allowance.getShare(workClass) * margin * getUsualRatePerSecond(),
               growthFactor * sustainedPerSecond);
       tokenDeficit = Math.max(0, tokenDeficit - elapsedSeconds * limitPerSecond);
     } else {
@@ -116,11 +129,15 @@ public final class RateLimiter {
   private double computeBurstCount(long nowNanos) {
     boolean isSurge =
         workClass == WorkClass.START
-            && shortTermRate.getRatePerSecond(nowNanos) > SURGE_MULTIPLE * usualPerSecond
+            && shortTermRate.getRatePerSecond(nowNanos) > SURGE_MULTIPLE * getUsualRatePerSecond()
             && hasHistory();
     return isSurge
         ? Math.max(MIN_SURGE_BURST_COUNT, SURGE_BURST_SECONDS * sustainedPerSecond)
         : Math.max(MIN_BURST_COUNT, BURST_SECONDS * meanRate.getRatePerSecond(unlimitedNanos));
+  }
+
+  private double getUsualRatePerSecond() {
+    return hasHistory() ? Math.min(usualPerSecond, usualLimitPerSecond) : usualPerSecond;
   }
 
   private boolean hasHistory() {

@@ -34,6 +34,9 @@ public enum Resource {
   /** Is reported like {@link #HEAP}. */
   DISK("its disk has only free_bytes={}", 0, START);
 
+  /** A refusal takes about two thirds of the CPU time of a status read. */
+  private static final double CPU_SAVED_BY_READ_REFUSAL = 1.0 / 3;
+
   private final String causeFormat;
   private final long limit;
   private final int limitedClassMask;
@@ -54,6 +57,16 @@ public enum Resource {
       case HTTP_THREADS, SHARD_THREADS, RAFT_THREAD, COMMITS, WORKERS -> true;
       default -> false;
     };
+  }
+
+  /**
+   * Returns the factor by which this resource's pressure counts against the usual rate of {@code
+   * workClass}. Refused reads hardly relieve the later stages, so those stop the starts first.
+   */
+  double getUsualRateWeight(WorkClass workClass) {
+    return workClass == READ && dependsOnCpu() && this != HTTP_THREADS
+        ? CPU_SAVED_BY_READ_REFUSAL
+        : 1;
   }
 
   double computeRatio(long value) {

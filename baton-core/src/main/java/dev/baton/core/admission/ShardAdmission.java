@@ -16,6 +16,9 @@ public final class ShardAdmission {
   /** Further types share one limiter. */
   private static final int MAX_TYPE_COUNT = 256;
 
+  /** Covers the random variation of the rate at which tasks end, and its fall in a takeover. */
+  private static final double MAX_USUAL_STARTS_PER_END = 1.2;
+
   private final Map<String, RateLimiter> startLimitersByType = new HashMap<>();
   private final RateLimiter otherStartLimiter = new RateLimiter(WorkClass.START);
   private final StartCeiling ceiling = new StartCeiling();
@@ -25,8 +28,7 @@ public final class ShardAdmission {
   public boolean tryAdmit(Command command, Allowance allowance, long nowMillis) {
     long nowNanos = MILLISECONDS.toNanos(nowMillis);
     return switch (WorkClass.classifyCommand(command)) {
-      case START ->
-          !ceiling.isReached(nowNanos) && getStartLimiter(command).tryAcquire(allowance, nowNanos);
+      case START -> tryAdmitStart(getStartLimiter(command), allowance, nowNanos);
       case SIGNAL -> signalLimiter.tryAcquire(allowance, nowNanos);
       default -> !allowance.isCutOff(WorkClass.CONTROL);
     };
@@ -49,6 +51,18 @@ public final class ShardAdmission {
       }
     }
     ceiling.recordWork(startCount, callCount, liveTaskCount, allowance.getCpuRatio(), nowNanos);
+  }
+
+  /**
+   * Starts beyond the ends raise the load, so on saturated cores they are a surge however long they
+   * have lasted.
+   */
+  private boolean tryAdmitStart(RateLimiter limiter, Allowance allowance, long nowNanos) {
+    limiter.setMaxUsualRatePerSecond(
+        allowance.getCpuRatio() >= Allowance.SATURATED_CPU_RATIO
+            ? MAX_USUAL_STARTS_PER_END * ceiling.getEndsPerSecond()
+            : Double.POSITIVE_INFINITY);
+    return !ceiling.isReached(nowNanos) && limiter.tryAcquire(allowance, nowNanos);
   }
 
   private RateLimiter getStartLimiter(Command command) {

@@ -35,6 +35,7 @@ final class StartCeiling {
   private final DecayingRate meanCalls = new DecayingRate(Duration.ofSeconds(MEAN_WINDOW_SECONDS));
   private double meanLiveTaskCount;
   private double meanCpuRatio;
+  private double endsPerSecond;
   private double steadyCallsPerSecond;
   private double callsPerTask = 1;
   private double limitPerSecond = Double.POSITIVE_INFINITY;
@@ -45,6 +46,11 @@ final class StartCeiling {
         Math.max(0, recentCalls.getRatePerSecond(nowNanos) - steadyCallsPerSecond);
     double callingStartsPerSecond = addedCallsPerSecond / (FIRST_CALLS_FRACTION * callsPerTask);
     return recentStarts.getRatePerSecond(nowNanos) - callingStartsPerSecond >= limitPerSecond;
+  }
+
+  /** Returns the mean rate at which tasks have ended in the last 10 s. */
+  double getEndsPerSecond() {
+    return endsPerSecond;
   }
 
   /** Counts the starts and the calls of one log entry. */
@@ -63,12 +69,12 @@ final class StartCeiling {
     double startsPerSecond = meanStarts.getRatePerSecond(nowNanos);
     // An exponential mean lags a linear trend by its time constant.
     double growthPerSecond = (liveTaskCount - meanLiveTaskCount) / MEAN_WINDOW_SECONDS;
+    endsPerSecond = startsPerSecond - growthPerSecond;
     if (Math.abs(growthPerSecond) >= MAX_STEADY_IMBALANCE * startsPerSecond) {
       limitPerSecond *= Math.exp(RELAXATION_PER_SECOND * elapsedSeconds);
     } else if (meanCpuRatio < MIN_CPU_RATIO) {
       limitPerSecond = Double.POSITIVE_INFINITY;
     } else {
-      double endsPerSecond = startsPerSecond - growthPerSecond;
       double multiple = 1 + (1 / meanCpuRatio - 1) / FIRST_CALLS_FRACTION;
       limitPerSecond =
           Math.max(MIN_LIMIT_PER_SECOND, Math.max(MIN_SURGE_MULTIPLE, multiple) * endsPerSecond);

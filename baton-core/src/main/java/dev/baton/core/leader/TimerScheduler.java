@@ -83,9 +83,8 @@ final class TimerScheduler {
 
   /** The usual rate of timers fires at once, and a backlog of earlier ones is paced. */
   private void proposeDueTimers(long nowMillis) {
-    punctualBudget.refillTokens(nowMillis);
-    // The usual starts can keep a server at the target delay, and must not starve the backlog.
-    pacer.setUsualRatePerSecond(punctualBudget.getSpareRatePerSecond());
+    punctualBudget.refillTokens(context.getAllowance().getTimerShare(), nowMillis);
+    pacer.setMinRatePerSecond(punctualBudget.computeMinBacklogRatePerSecond());
     pacer.updateLimit(context.getAllowance(), /* hasBacklog= */ true, context.getNanos());
     SequencedCollection<Timer> dueTimers = context.state().getTimers().listDueTimers(nowMillis);
     if (dueTimers.isEmpty()) {

@@ -62,8 +62,9 @@ final class AdmissionControllerTest {
                 .setCpuUsedMillicores(usedMillicores)
                 .setCpuAvailableMillicores(1_000)
                 .setShardThreads(StageDelay.newBuilder().setMeanMillis(300))
-                .build()));
-    controller.updateLoad(ServerLoad.getDefaultInstance());
+                .build()),
+        /* peerCount= */ 1);
+    controller.updateLoad(ServerLoad.getDefaultInstance(), nowNanos);
     assertThat(controller.findLimitingCause(nowNanos)).isEmpty();
 
     offerRequests(START, 0, millis -> false);
@@ -76,7 +77,7 @@ final class AdmissionControllerTest {
   @Test
   void forwardsStartsOfOtherLeadersWhileItsOwnDiskIsFull() {
     controller.setExhaustedStorage(new Pressure(Resource.DISK, 1_000));
-    controller.updateLoad(ServerLoad.getDefaultInstance());
+    controller.updateLoad(ServerLoad.getDefaultInstance(), nowNanos);
 
     assertThat(controller.getAllowance().isCutOff(START)).isTrue();
     assertThat(controller.findRefusal(START, 0, 0, nowNanos)).isNull();
@@ -96,7 +97,7 @@ final class AdmissionControllerTest {
 
   @Test
   void refusesByClassWhileHttpThreadsAreDelayed() {
-    controller.updateLoad(ServerLoad.newBuilder().setHttp(createDelay(800)).build());
+    controller.updateLoad(ServerLoad.newBuilder().setHttp(createDelay(800)).build(), nowNanos);
 
     assertThat(controller.findRefusal(READ, 0, 0, nowNanos))
         .isEqualTo("This server limits reads: its HTTP threads are delayed by 800 ms.");
@@ -109,14 +110,57 @@ final class AdmissionControllerTest {
   @Test
   void limitsReadsForDelayedCommitsOnlyWithoutSpareCpu() {
     var load =
-        ServerLoad.newBuilder().setCommits(createDelay(500)).setCpuAvailableMillicores(1_000);
+        ServerLoad.newBuilder().setCommits(createDelay(1_500)).setCpuAvailableMillicores(1_000);
 
-    controller.updateLoad(load.setCpuUsedMillicores(500).build());
+    controller.updateLoad(load.setCpuUsedMillicores(500).build(), nowNanos);
     assertThat(controller.findRefusal(READ, 0, 0, nowNanos)).isNull();
 
-    controller.updateLoad(load.setCpuUsedMillicores(950).build());
+    controller.updateLoad(load.setCpuUsedMillicores(950).build(), nowNanos);
     assertThat(controller.findRefusal(READ, 0, 0, nowNanos)).contains("commits are delayed");
     assertThat(controller.findForwardedReadRefusal()).contains("commits are delayed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 300, 450", "1, 850, 850"})
+  void admitsTheReadsOfAFailedPeerAsUsualOnes(int failedPeerCount, int minCount, int maxCount) {
+    IntStream.range(0, 60).forEach(unused -> countAdmittedReads(250));
+    controller.setPeerLoads(List.of(), failedPeerCount);
+    controller.updateLoad(
+        ServerLoad.newBuilder().setShardThreads(createDelay(200)).build(), nowNanos);
+
+    IntStream.range(0, 10).forEach(unused -> countAdmittedReads(850));
+
+    assertThat(countAdmittedReads(850)).isBetween(minCount, maxCount);
+  }
+
+  @Test
+  void limitsUsualStartsForADelayOfThreadsOnlyOnceItLasts() {
+    var load = ServerLoad.newBuilder().setShardThreads(createDelay(160)).build();
+
+    assertThat(computeStartShareAfter(load, 3)).isOne();
+    assertThat(computeStartShareAfter(load, 20)).isLessThan(0.4);
+    assertThat(controller.getAllowance().getShare(READ)).isOne();
+    assertThat(computeStartShareAfter(ServerLoad.getDefaultInstance(), 4)).isOne();
+  }
+
+  @Test
+  void defersTimersOnlyWhileADelayOfThreadsLasts() {
+    var load = ServerLoad.newBuilder().setShardThreads(createDelay(400)).build();
+
+    computeStartShareAfter(load, 2);
+    assertThat(controller.getAllowance().getTimerShare()).isOne();
+    assertThat(computeStartShareAfter(load, 6)).isZero();
+    assertThat(controller.getAllowance().getTimerShare()).isZero();
+    assertThat(controller.getAllowance().isCutOff(START)).isTrue();
+    controller.updateLoad(ServerLoad.getDefaultInstance(), nowNanos);
+    assertThat(controller.getAllowance().getTimerShare()).isOne();
+  }
+
+  @Test
+  void admitsUsualStartsUnderALastingDelayOfCommits() {
+    var load = ServerLoad.newBuilder().setCommits(createDelay(200)).build();
+
+    assertThat(computeStartShareAfter(load, 60)).isOne();
   }
 
   @Test
@@ -124,11 +168,29 @@ final class AdmissionControllerTest {
     assertThat(countAdmittedBodies(2 << 20)).isEqualTo(100);
     nowNanos += 600_000_000_000L;
 
-    controller.updateLoad(ServerLoad.newBuilder().setCommits(createDelay(200)).build());
+    controller.updateLoad(ServerLoad.newBuilder().setCommits(createDelay(200)).build(), nowNanos);
     assertThat(countAdmittedBodies(2 << 20)).isEqualTo(8);
     assertThat(controller.findBodyRefusal(2 << 20, nowNanos))
         .isEqualTo("This server limits large payloads: commits are delayed by 200 ms.");
     assertThat(countAdmittedBodies(60 << 10)).isEqualTo(100);
+  }
+
+  private double computeStartShareAfter(ServerLoad load, int seconds) {
+    for (int tickCount = 0; tickCount < 40 * seconds; tickCount++) {
+      nowNanos += 25_000_000;
+      controller.updateLoad(load, nowNanos);
+    }
+    return controller.getAllowance().getShare(START);
+  }
+
+  /** Offers {@code offeredCount} reads in one second. */
+  private int countAdmittedReads(int offeredCount) {
+    int admittedCount = 0;
+    for (int index = 0; index < offeredCount; index++) {
+      nowNanos += 1_000_000_000 / offeredCount;
+      admittedCount += controller.findRefusal(READ, 0, 0, nowNanos) == null ? 1 : 0;
+    }
+    return admittedCount;
   }
 
   private long countAdmittedBodies(int bodyBytes) {

@@ -16,8 +16,17 @@ final class AllowanceTest {
     for (int delayMillis = 0; delayMillis < 2_000; delayMillis += 10) {
       Allowance allowance = Allowance.UNLIMITED.withPressure(Resource.SHARD_THREADS, delayMillis);
 
-      assertThat(Stream.of(READ, START, BACKLOG, SIGNAL, CONTROL).map(allowance::getShare))
-          .isSorted();
+      assertThat(Stream.of(START, BACKLOG, SIGNAL, CONTROL).map(allowance::getShare)).isSorted();
+      assertThat(Stream.of(START, READ, SIGNAL).map(allowance::getShare)).isSorted();
+    }
+  }
+
+  @Test
+  void shrinksReadsFirstAtEveryDelayOfHttpThreads() {
+    for (int delayMillis = 0; delayMillis < 4_000; delayMillis += 10) {
+      Allowance allowance = Allowance.UNLIMITED.withPressure(Resource.HTTP_THREADS, delayMillis);
+
+      assertThat(Stream.of(READ, START, SIGNAL, CONTROL).map(allowance::getShare)).isSorted();
     }
   }
 

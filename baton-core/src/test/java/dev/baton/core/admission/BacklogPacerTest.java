@@ -141,8 +141,8 @@ final class BacklogPacerTest {
                     .setStandingMillis((int) (1_000 * standingSeconds))
                     .setMeanMillis((int) lastSecond.getAverage()))
             .build();
-    controller.setPeerLoads(isFollower ? List.of(load) : List.of());
-    controller.updateLoad(isFollower ? ServerLoad.getDefaultInstance() : load);
+    controller.setPeerLoads(isFollower ? List.of(load) : List.of(), /* peerCount= */ 1);
+    controller.updateLoad(isFollower ? ServerLoad.getDefaultInstance() : load, nowNanos);
     pacer.updateLimit(controller.getAllowance(), hasBacklog, nowNanos);
   }
 

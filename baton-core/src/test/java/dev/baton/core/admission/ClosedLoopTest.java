@@ -47,6 +47,20 @@ final class ClosedLoopTest {
   }
 
   @Test
+  void servesReadsAndShortensTheQueueWhileRunningTasksExceedTheCapacity() {
+    model.multiplyCapacity(0.6);
+    model.runPhase(Traffic.BASE, 20);
+
+    Figures overload = model.runPhase(Traffic.BASE, 120);
+
+    assertThat(overload.cpuRatio()).isGreaterThan(0.95);
+    assertThat(overload.readMultiple()).isGreaterThan(0.95);
+    assertThat(overload.p99DelayMillis()).isLessThan(300);
+    model.multiplyCapacity(1 / 0.6);
+    assertThat(model.runPhase(Traffic.BASE, 30).lastRefusalSeconds()).isLessThan(10);
+  }
+
+  @Test
   void limitsTasksThatFirstSleepByTheirLaterCalls() {
     assertThat(model.runPhase(new Traffic(10, 1, 0, 60_000), 45).startMultiple()).isLessThan(4);
 

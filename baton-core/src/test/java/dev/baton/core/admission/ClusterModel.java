@@ -244,14 +244,18 @@ final class ClusterModel {
     meanDelayMillis += (getDelayMillis() - meanDelayMillis) * STEP_MILLIS / 500;
     recentDelaysMillis.remove();
     recentDelaysMillis.add(getDelayMillis());
+    int standingMillis = Collections.min(recentDelaysMillis);
     controller.updateLoad(
         ServerLoad.newBuilder()
             .setCpuUsedMillicores((int) (1_000 * cpuRatio))
             .setCpuAvailableMillicores(1_000)
-            .setShardThreads(StageDelay.newBuilder().setMeanMillis((int) (meanDelayMillis / 2)))
-            .setCommits(
-                StageDelay.newBuilder().setStandingMillis(Collections.min(recentDelaysMillis)))
-            .build());
+            .setShardThreads(
+                StageDelay.newBuilder()
+                    .setMeanMillis((int) (meanDelayMillis / 2))
+                    .setStandingMillis(standingMillis * 4 / 5))
+            .setCommits(StageDelay.newBuilder().setStandingMillis(standingMillis))
+            .build(),
+        getNanos());
   }
 
   private int getDelayMillis() {

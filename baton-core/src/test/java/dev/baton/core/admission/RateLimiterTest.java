@@ -78,6 +78,18 @@ final class RateLimiterTest {
   }
 
   @Test
+  void limitsLearnedRateAboveTheMaximumUsualOneAsSurge() {
+    offerWork(3 * USUAL_RATE, 120, BUSY);
+    limiter.setMaxUsualRatePerSecond(USUAL_RATE);
+
+    offerWork(3 * USUAL_RATE, 10, BUSY);
+    assertThat(refusedCount).isZero();
+    offerWork(3 * USUAL_RATE, 8, delayCommits(150));
+    assertThat(offerWork(3 * USUAL_RATE, 10, delayCommits(150)))
+        .isBetween(10 * USUAL_RATE, 20 * USUAL_RATE);
+  }
+
+  @Test
   void admitsNothingUnderLastingDelayAndUsualRateDirectlyAfterIt() {
     offerWork(USUAL_RATE, 60, BUSY);
     offerWork(USUAL_RATE, 5, delayCommits(500));

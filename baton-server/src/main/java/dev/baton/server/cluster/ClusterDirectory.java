@@ -63,6 +63,10 @@ public final class ClusterDirectory implements ShardLocator {
         .toList();
   }
 
+  public int getPeerCount() {
+    return placement.get().listMembers().size() - 1;
+  }
+
   Placement getPlacement() {
     return placement.get();
   }

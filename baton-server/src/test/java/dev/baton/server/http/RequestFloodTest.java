@@ -72,7 +72,8 @@ class RequestFloodTest {
 
   private void setHttpDelay(int millis) {
     api.admission.updateLoad(
-        ServerLoad.newBuilder().setHttp(StageDelay.newBuilder().setStandingMillis(millis)).build());
+        ServerLoad.newBuilder().setHttp(StageDelay.newBuilder().setStandingMillis(millis)).build(),
+        System.nanoTime());
   }
 
   /** Has one HTTP/2 connection at a time. */

@@ -288,7 +288,8 @@ class ClusterRouterTest {
     admission.updateLoad(
         ServerLoad.newBuilder()
             .setShardThreads(StageDelay.newBuilder().setStandingMillis(100))
-            .build());
+            .build(),
+        /* nowNanos= */ 0);
     submitQuery();
 
     runForMillis(2_000);
