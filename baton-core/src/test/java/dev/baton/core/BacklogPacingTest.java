@@ -208,25 +208,6 @@ class BacklogPacingTest extends ShardFixture {
   }
 
   @Test
-  void defersTheUsualTimersOldestFirstWhileRunningTasksExceedTheCapacity() {
-    for (int index = 0; index < 3_000; index++) {
-      startTask("task-" + index);
-      scheduleStep("task-" + index, 0, buildSleep(Duration.ofMillis(20L * index + 20)));
-    }
-    runSeconds(30);
-    allowance = OVERLOADED.withTimerShare(0);
-
-    runSeconds(20);
-
-    // 50 are due each second, of which two fifths fire, and the bucket holds at most 100.
-    assertThat(countFiredTimers()).isBetween(1_900L, 2_000L);
-    assertThat(getSnapshot("task-1900").getEventsList()).anyMatch(HistoryEvent::hasStepCompleted);
-    allowance = OVERLOADED;
-    runSeconds(11);
-    assertThat(countFiredTimers()).isEqualTo(3_000);
-  }
-
-  @Test
   void keepsTheOrderOfOneTasksTimers() {
     createTimerBacklog();
     startTask(TASK_ID);

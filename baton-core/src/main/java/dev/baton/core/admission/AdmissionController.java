@@ -73,8 +73,7 @@ public final class AdmissionController {
     sustainedPressure.recordPressure(threads.getPressure(WorkClass.START), nowNanos);
     Allowance updated =
         threads
-            .withUsualRatio(WorkClass.START, sustainedPressure.getStartRatio())
-            .withTimerShare(sustainedPressure.computeTimerShare())
+            .withUsualRatio(WorkClass.START, sustainedPressure.computeStartRatio())
             .withPressure(Resource.HTTP_THREADS, Math.min(httpMillis, MAX_HTTP_MILLIS_FOR_SHARDS))
             .withPressure(Resource.COMMITS, load.getCommits().getStandingMillis());
     allowance =

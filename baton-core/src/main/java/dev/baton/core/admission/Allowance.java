@@ -15,8 +15,7 @@ public final class Allowance {
           new double[CLASSES.length],
           0,
           0,
-          BacklogGrowth.MAX_FACTOR,
-          1);
+          BacklogGrowth.MAX_FACTOR);
 
   /** A saturated CPU proves no overload: compilers use it, and batches grow with the load. */
   private static final double MIN_GROWTH_GAIN = 1;
@@ -39,16 +38,13 @@ public final class Allowance {
   private final double cpuRatio;
   private final long meanDelayMillis;
   private final double backlogGrowthLimit;
-  private final double timerShare;
 
   private Allowance(
       Pressure[] pressures,
       double[] usualRatios,
       double cpuRatio,
       long meanDelayMillis,
-      double backlogGrowthLimit,
-      double timerShare) {
-    this.timerShare = timerShare;
+      double backlogGrowthLimit) {
     this.usualRatios = usualRatios;
     this.meanDelayMillis = meanDelayMillis;
     this.backlogGrowthLimit = backlogGrowthLimit;
@@ -76,8 +72,7 @@ public final class Allowance {
   private Allowance withHighestPressure(WorkClass workClass, Pressure pressure) {
     Pressure[] raised = pressures.clone();
     raised[workClass.ordinal()] = pressure;
-    return new Allowance(
-        raised, usualRatios, cpuRatio, meanDelayMillis, backlogGrowthLimit, timerShare);
+    return new Allowance(raised, usualRatios, cpuRatio, meanDelayMillis, backlogGrowthLimit);
   }
 
   /**
@@ -89,8 +84,7 @@ public final class Allowance {
     }
     double[] raised = usualRatios.clone();
     raised[workClass.ordinal()] = ratio;
-    return new Allowance(
-        pressures, raised, cpuRatio, meanDelayMillis, backlogGrowthLimit, timerShare);
+    return new Allowance(pressures, raised, cpuRatio, meanDelayMillis, backlogGrowthLimit);
   }
 
   /**
@@ -98,13 +92,12 @@ public final class Allowance {
    * of a surge. It must be set before the pressures.
    */
   public Allowance withCpuRatio(double newCpuRatio) {
-    return new Allowance(
-        pressures, usualRatios, newCpuRatio, meanDelayMillis, backlogGrowthLimit, timerShare);
+    return new Allowance(pressures, usualRatios, newCpuRatio, meanDelayMillis, backlogGrowthLimit);
   }
 
   /** {@code limit} is from {@link BacklogGrowth}, and concerns only a {@link BacklogPacer}. */
   public Allowance withBacklogGrowthLimit(double limit) {
-    return new Allowance(pressures, usualRatios, cpuRatio, meanDelayMillis, limit, timerShare);
+    return new Allowance(pressures, usualRatios, cpuRatio, meanDelayMillis, limit);
   }
 
   /**
@@ -112,20 +105,7 @@ public final class Allowance {
    * after a pause, so it limits only surges and no class's usual rate.
    */
   public Allowance withMeanDelayMillis(long millis) {
-    return new Allowance(pressures, usualRatios, cpuRatio, millis, backlogGrowthLimit, timerShare);
-  }
-
-  /** {@code share} is from {@link SustainedPressure}. */
-  public Allowance withTimerShare(double share) {
-    return new Allowance(
-        pressures, usualRatios, cpuRatio, meanDelayMillis, backlogGrowthLimit, share);
-  }
-
-  /**
-   * Returns 1 unless the running tasks exceed the capacity, and 0 for the lowest rate of timers.
-   */
-  public double getTimerShare() {
-    return timerShare;
+    return new Allowance(pressures, usualRatios, cpuRatio, millis, backlogGrowthLimit);
   }
 
   double getBacklogGrowthLimit() {
@@ -169,8 +149,7 @@ public final class Allowance {
 
   /** Returns whether all work of the class is refused, even a short burst. */
   public boolean isCutOff(WorkClass workClass) {
-    return usualRatios[workClass.ordinal()] >= workClass.getCutoffRatio()
-        || (workClass == WorkClass.START && timerShare < 1);
+    return usualRatios[workClass.ordinal()] >= workClass.getCutoffRatio();
   }
 
   /** Returns a sentence without its subject and period, such as "limits reads: its heap ...". */

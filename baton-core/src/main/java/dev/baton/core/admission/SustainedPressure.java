@@ -2,11 +2,9 @@ package dev.baton.core.admission;
 
 /**
  * The pressure of the last seconds, which separates a lack of capacity from a takeover or a pause.
- * Not thread-safe. See journal/capacity-loss.md.
- *
- * <p>It first stops the usual starts, which would replace each task that finishes. If the running
- * tasks still exceed the capacity, it defers their timers. The excess would otherwise wait in the
- * threads' queues, where clients' requests time out behind it and are repeated.
+ * Only fewer running tasks end the former. The usual rate of starts would replace each task that
+ * finishes, and keep the queues at the length from which it is refused. Not thread-safe. See
+ * journal/capacity-loss.md.
  */
 final class SustainedPressure {
   private static final double TIME_CONSTANT_NANOS = 5e9;
@@ -17,8 +15,10 @@ final class SustainedPressure {
   /** Stops all starts. A higher ratio would let a short delay count, and prolong the recovery. */
   private static final double MAX_RATIO = 1;
 
-  private static final double FULL_TIMER_SHARE_RATIO = 0.4;
-  private static final double ZERO_TIMER_SHARE_RATIO = 0.75;
+  /**
+   * From here the reserve for takeovers is withheld too. A delay reaches it after 2.6 s or more.
+   */
+  private static final double CUTOFF_RATIO = 0.4;
 
   private double currentRatio;
   private double weightedMeanRatio;
@@ -36,14 +36,9 @@ final class SustainedPressure {
   }
 
   /** Returns the pressure ratio that limits the usual rate of starts. */
-  double getStartRatio() {
-    return weightedMeanRatio;
-  }
-
-  /** See {@link Allowance#getTimerShare}. It needs a pressure that has lasted and is current. */
-  double computeTimerShare() {
-    double ratio = Math.min(currentRatio, weightedMeanRatio);
-    return Math.clamp(
-        (ZERO_TIMER_SHARE_RATIO - ratio) / (ZERO_TIMER_SHARE_RATIO - FULL_TIMER_SHARE_RATIO), 0, 1);
+  double computeStartRatio() {
+    return Math.min(currentRatio, weightedMeanRatio) > CUTOFF_RATIO
+        ? WorkClass.START.getCutoffRatio()
+        : weightedMeanRatio;
   }
 }

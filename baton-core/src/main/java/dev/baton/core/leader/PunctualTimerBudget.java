@@ -3,11 +3,8 @@ package dev.baton.core.leader;
 import dev.baton.core.state.TimerQueue;
 
 /**
- * The rate at which a shard's timers fire under any short delay, because they are the usual work of
+ * The rate at which a shard's timers fire whatever the load, because they are the usual work of
  * running tasks. It is a token bucket for a multiple of the recent rate. The excess is a backlog.
- *
- * <p>The upper half of the timer share scales this bucket's rate, and the lower half the backlog's.
- * So timers that must wait for capacity fire oldest first.
  */
 final class PunctualTimerBudget {
   /** Longer than a takeover, so that the timers that it has delayed are no backlog. */
@@ -21,10 +18,6 @@ final class PunctualTimerBudget {
   /** A higher estimate more likely comes from a burst. */
   private static final int MAX_ESTIMATED_RATE_PER_SECOND = 256;
 
-  /** The part of the usual rate that fires at a timer share of 0. */
-  private static final double MIN_BACKLOG_FRACTION = 0.4;
-
-  private double timerShare = 1;
   private double usualRatePerSecond;
   private double tokenCount;
   private long updatedAtMillis;
@@ -41,29 +34,20 @@ final class PunctualTimerBudget {
     updatedAtMillis = nowMillis;
   }
 
-  /** {@code newTimerShare} is from the allowance. Below 1, the usual rate does not change. */
-  void refillTokens(double newTimerShare, long nowMillis) {
-    timerShare = newTimerShare;
+  void refillTokens(long nowMillis) {
     double elapsedSeconds = (nowMillis - updatedAtMillis) / 1e3;
     updatedAtMillis = nowMillis;
-    usualRatePerSecond *= timerShare < 1 ? 1 : Math.exp(-elapsedSeconds / TIME_CONSTANT_SECONDS);
+    usualRatePerSecond *= Math.exp(-elapsedSeconds / TIME_CONSTANT_SECONDS);
     double ratePerSecond = MIN_COUNT + USUAL_RATE_MULTIPLE * usualRatePerSecond;
     // The excess of a new term's tokens over one second's rate decays.
     tokenCount =
         tokenCount > ratePerSecond
             ? tokenCount * Math.exp(-elapsedSeconds / TIME_CONSTANT_SECONDS)
-            : Math.min(
-                ratePerSecond,
-                tokenCount + Math.max(0, 2 * timerShare - 1) * ratePerSecond * elapsedSeconds);
+            : Math.min(ratePerSecond, tokenCount + ratePerSecond * elapsedSeconds);
   }
 
-  /**
-   * At the usual rate, the timers of a delay of T wait for at most T more, although later ones pass
-   * them.
-   */
-  double computeMinBacklogRatePerSecond() {
-    return usualRatePerSecond
-        * Math.min(1, MIN_BACKLOG_FRACTION + 2 * timerShare * (1 - MIN_BACKLOG_FRACTION));
+  double getUsualRatePerSecond() {
+    return usualRatePerSecond;
   }
 
   boolean tryAcquireToken() {
@@ -76,6 +60,6 @@ final class PunctualTimerBudget {
 
   /** Counts a timer that has fired within {@link #MAX_LATENESS_MILLIS}, with or without a token. */
   void recordTimer() {
-    usualRatePerSecond += timerShare < 1 ? 0 : 1 / TIME_CONSTANT_SECONDS;
+    usualRatePerSecond += 1 / TIME_CONSTANT_SECONDS;
   }
 }

@@ -83,8 +83,9 @@ final class TimerScheduler {
 
   /** The usual rate of timers fires at once, and a backlog of earlier ones is paced. */
   private void proposeDueTimers(long nowMillis) {
-    punctualBudget.refillTokens(context.getAllowance().getTimerShare(), nowMillis);
-    pacer.setMinRatePerSecond(punctualBudget.computeMinBacklogRatePerSecond());
+    punctualBudget.refillTokens(nowMillis);
+    // The usual timers of a delay of T then wait for at most T more, although later ones pass them.
+    pacer.setMinRatePerSecond(punctualBudget.getUsualRatePerSecond());
     pacer.updateLimit(context.getAllowance(), /* hasBacklog= */ true, context.getNanos());
     SequencedCollection<Timer> dueTimers = context.state().getTimers().listDueTimers(nowMillis);
     if (dueTimers.isEmpty()) {

@@ -144,16 +144,15 @@ final class AdmissionControllerTest {
   }
 
   @Test
-  void defersTimersOnlyWhileADelayOfThreadsLasts() {
+  void cutsOffStartsOnlyWhileADelayOfThreadsLasts() {
     var load = ServerLoad.newBuilder().setShardThreads(createDelay(400)).build();
 
     computeStartShareAfter(load, 2);
-    assertThat(controller.getAllowance().getTimerShare()).isOne();
-    assertThat(computeStartShareAfter(load, 6)).isZero();
-    assertThat(controller.getAllowance().getTimerShare()).isZero();
+    assertThat(controller.getAllowance().isCutOff(START)).isFalse();
+    computeStartShareAfter(load, 1);
     assertThat(controller.getAllowance().isCutOff(START)).isTrue();
     controller.updateLoad(ServerLoad.getDefaultInstance(), nowNanos);
-    assertThat(controller.getAllowance().getTimerShare()).isOne();
+    assertThat(controller.getAllowance().isCutOff(START)).isFalse();
   }
 
   @Test
