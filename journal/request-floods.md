@@ -34,3 +34,17 @@ It may explain [K54](bugs/K54.md)'s servers that answered no request for 20 s. O
 - A client whose own pool queues requests for longer than its timeout gets no reply in time, whatever the server does.
 - A flood of new connections, each with few requests, is limited only by the connection count. It was not measured.
 - A proxy's connection that is closed takes its admitted requests with it. Their clients must repeat them, as after any lost connection.
+
+## One event loop on saturated cores
+
+The scheduler divides a saturated core equally among runnable threads, so a single loop got a fifth of it. That was too little even for the repeats of the usual load, and the limiter's closed connections did not end the congestion.
+A server now has at least two loops, which changes nothing from four cores on. These are single runs on one core a region, with the [timers' deferral](capacity-loss.md#deferring-timers-which-was-removed).
+
+| Case | One loop | Two loops |
+|---|---|---|
+| A third of the CPU for 75 s: the loops' mean delay | 0.5 to 2.5 s | Under 0.1 s |
+| The same: refused writes | 135,141 | 77,492 |
+| The same: finished tasks whose status is read each second, after 40 s | About 40 | About 110 |
+| `overload/steps`: the loops' highest mean delay; connections closed | 370 ms; yes | 171 ms; none |
+
+The shard thread's part of the core falls in return.

@@ -19,6 +19,12 @@ import java.util.function.Supplier;
 
 /** The event loops that serve the HTTP API on the node's address. */
 final class HttpListener implements Closeable {
+  /**
+   * Saturated cores are divided equally among threads. One loop's part is too small to refuse a
+   * surge before its clients time out and repeat it. See journal/request-floods.md.
+   */
+  private static final int MIN_THREAD_COUNT = 2;
+
   private static final int MAX_THREAD_COUNT = 16;
 
   /**
@@ -26,7 +32,8 @@ final class HttpListener implements Closeable {
    * delay all that share it. See journal/http-cost.md.
    */
   static final int THREAD_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
+      Math.clamp(
+          Runtime.getRuntime().availableProcessors() / 2, MIN_THREAD_COUNT, MAX_THREAD_COUNT);
 
   private final HttpApi api;
   private final Vertx vertx;
