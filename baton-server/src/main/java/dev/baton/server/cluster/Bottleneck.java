@@ -180,7 +180,7 @@ record Bottleneck(
    * On a machine of 8 cores, the kernel leaves 10 to 18% of them idle while 15 threads wait for
    * one. See journal/growth.md.
    */
-  private static boolean isSaturated(ServerState server) {
+  static boolean isSaturated(ServerState server) {
     return server.getUtilization()
         >= (hasQueue(server) ? RELAXED_UTILIZATION : SATURATED_UTILIZATION);
   }

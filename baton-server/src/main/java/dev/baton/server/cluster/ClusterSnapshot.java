@@ -110,6 +110,10 @@ final class ClusterSnapshot {
     return listLeaderCandidates(shard).stream().noneMatch(ServerState::isImpaired);
   }
 
+  boolean hasUnavailableReplica(int shard) {
+    return !listLeaderCandidates(shard).stream().allMatch(ServerState::canLead);
+  }
+
   /** Returns the ready servers that could take over the shards of {@code server}. */
   List<ServerState> listPeers(ServerState server) {
     return servers.values().stream()

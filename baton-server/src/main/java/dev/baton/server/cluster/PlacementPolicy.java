@@ -307,7 +307,7 @@ final class PlacementPolicy {
   private boolean isReturnHeldDown(
       ClusterSnapshot cluster, ServerState self, int shard, ServerState peer, long nowNanos) {
     return getHistory(peer).hasLedSince(shard, nowNanos - RETURN_HOLD_DOWN_NANOS)
-        && !cluster.listLeaderCandidates(shard).stream().allMatch(ServerState::canLead)
+        && cluster.hasUnavailableReplica(shard)
         // One server cannot carry the load of three.
         && 2 * self.getLeaderCount() <= 3 * cluster.computeFailoverShare(self);
   }

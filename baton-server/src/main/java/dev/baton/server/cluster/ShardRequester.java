@@ -30,6 +30,9 @@ final class ShardRequester {
 
   private static final int MAX_IDLE_DELAY_MILLIS = 50;
 
+  /** Exceeds the noise of two servers' projected CPU utilizations. */
+  private static final double MIN_RELIEF_UTILIZATION_GAP = 0.06;
+
   private record Candidate(int shard, ServerState leader, boolean isPreferred) {}
 
   /** Requested without success. They are skipped until no other candidate is left. */
@@ -106,7 +109,16 @@ final class ShardRequester {
           && !self.status().containsLeaderTerms(shard)) {
         ServerState leader = cluster.findLeader(shard);
         String preferredName = cluster.getPlacement().getPreferredLeader(shard);
-        if (leader != null && !leader.name().equals(preferredName) && self.canLeadShard(shard)) {
+        if (leader != null
+            && self.canLeadShard(shard)
+            && (!leader.name().equals(preferredName)
+                || relievesLeader(
+                    cluster,
+                    shard,
+                    leader,
+                    leader.getLeaderCount(),
+                    self,
+                    self.getLeaderCount()))) {
           candidates.add(new Candidate(shard, leader, preferredName.equals(self.name())));
         }
       }
@@ -146,6 +158,9 @@ final class ShardRequester {
     if (!cluster.getPlacement().listLeaderCandidates(shard).contains(successor.name())) {
       return false;
     }
+    if (relievesLeader(cluster, shard, leader, leaderCount, successor, successorCount)) {
+      return true;
+    }
     boolean hasCapacity =
         successor.projectUtilization(successorCount + 1)
             <= Math.max(Bottleneck.RELAXED_UTILIZATION, leader.projectUtilization(leaderCount));
@@ -159,5 +174,28 @@ final class ShardRequester {
         && hasCapacity
         // The skew that a move of replicas causes ends with the move.
         && cluster.getPlacement().listMovingShards().isEmpty();
+  }
+
+  /**
+   * Returns whether a saturated survivor of an outage should give {@code shard} to a less busy one.
+   * A {@link Bottleneck} compares a server with the other regions, but the spare capacity may be on
+   * another server of its own, which only a chain of such moves reaches. See journal/growth.md.
+   */
+  private static boolean relievesLeader(
+      ClusterSnapshot cluster,
+      int shard,
+      ServerState leader,
+      int leaderCount,
+      ServerState successor,
+      int successorCount) {
+    return Bottleneck.isSaturated(leader)
+        && cluster.hasUnavailableReplica(shard)
+        && cluster.getPlacement().countActiveServers(successor.region()) > 1
+        // With more shards, the successor would pass one on as after a takeover.
+        && successorCount <= cluster.computeFailoverShare(successor)
+        && leader.projectUtilization(leaderCount)
+            > Math.max(
+                Bottleneck.RELAXED_UTILIZATION,
+                successor.projectUtilization(successorCount + 1) + MIN_RELIEF_UTILIZATION_GAP);
   }
 }

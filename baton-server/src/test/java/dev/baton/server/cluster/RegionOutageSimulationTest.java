@@ -34,6 +34,27 @@ class RegionOutageSimulationTest {
     assertThat(cluster.listLeaderCounts()).allMatch(count -> count >= 5 && count <= 7);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void relievesSlowSurvivorThroughOtherRegionIfOnlyItsOwnHasSpareCapacity(int seed) {
+    PlacementSimulation cluster = startCluster(SERVERS_PER_REGION, 0.75, seed);
+    cluster.getServer("a1").speed = 0.88;
+    cluster.getServer("a2").speed = 1.3;
+    cluster.getServer("a3").speed = 1.3;
+    cluster.runForSeconds(20);
+
+    for (int number = 1; number <= SERVERS_PER_REGION; number++) {
+      cluster.stopServer("b" + number);
+    }
+    cluster.runForSeconds(20);
+    assertThat(cluster.listShards("a1")).hasSizeLessThan(6);
+    assertThat(cluster.listShards("a2").size() + cluster.listShards("a3").size()).isGreaterThan(12);
+
+    cluster.resetCounters();
+    cluster.runForSeconds(60);
+    assertThat(cluster.getHandoverCount()).isLessThanOrEqualTo(2);
+  }
+
   @Test
   void returnsShardsToRecoveredServerAtOnceIfOnlyOtherSurvivorLeadsAll() {
     PlacementSimulation cluster = startCluster(1, 0.6, 1);
