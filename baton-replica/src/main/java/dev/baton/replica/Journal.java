@@ -144,7 +144,13 @@ public final class Journal implements AutoCloseable {
     eraser = new PayloadEraser(sharedLog, replicas.values());
     dispatcher = new RpcDispatcher(transport);
     raftLoop =
-        resources.register(new RaftLoop(options.nodeName(), sharedLog, generations, transport));
+        resources.register(
+            new RaftLoop(
+                options.nodeName(),
+                sharedLog,
+                generations,
+                transport,
+                copyScheduler::reduceRateToMinimum));
     resources
         .register(new PeriodicTasks("journal-maintenance"))
         .scheduleTask(MAINTENANCE_INTERVAL, this::runMaintenance);

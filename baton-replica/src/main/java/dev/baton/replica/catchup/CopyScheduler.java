@@ -78,7 +78,19 @@ public final class CopyScheduler {
   /** Must be called about four times a second. */
   public synchronized void adjustRate() {
     double factor = isServerBusy.getAsBoolean() ? SHARE_DECREASE_FACTOR : SHARE_INCREASE_FACTOR;
-    share = Math.clamp(share * factor, MIN_SHARE, 1);
+    setShare(share * factor);
+  }
+
+  /**
+   * Leaves the CPU to a takeover, which needs it before a measurement can show that. The rate
+   * recovers within about 10 s.
+   */
+  public synchronized void reduceRateToMinimum() {
+    setShare(MIN_SHARE);
+  }
+
+  private void setShare(double newShare) {
+    share = Math.clamp(newShare, MIN_SHARE, 1);
     workLimiter.setRate(share * threadCount * MICROS_PER_SECOND);
   }
 

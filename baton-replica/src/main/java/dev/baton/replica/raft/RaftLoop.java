@@ -70,6 +70,7 @@ public final class RaftLoop implements Executor, Closeable {
   private final String nodeName;
   private final SharedLog log;
   private final PeerTransport transport;
+  private final Runnable peerFailureListener;
   private final MarkerGenerations generations;
   private final EnvelopeSender sender;
   private final BatchWriter writer;
@@ -96,8 +97,17 @@ public final class RaftLoop implements Executor, Closeable {
 
   private volatile boolean isClosed;
 
+  /**
+   * {@code peerFailureListener} runs on this thread when a peer stops answering, and must not
+   * block.
+   */
   public RaftLoop(
-      String nodeName, SharedLog log, MarkerGenerations generations, PeerTransport transport) {
+      String nodeName,
+      SharedLog log,
+      MarkerGenerations generations,
+      PeerTransport transport,
+      Runnable peerFailureListener) {
+    this.peerFailureListener = peerFailureListener;
     this.nodeName = nodeName;
     this.log = log;
     this.generations = generations;
@@ -323,7 +333,7 @@ public final class RaftLoop implements Executor, Closeable {
     }
     sender.getPeerNames().forEach(name -> server.setPaused(name, transport.isPaused(name)));
     server.tick(nowMillis);
-    sender.getPeerNames().forEach(this::logPeerHealth);
+    sender.getPeerNames().forEach(this::reportPeerHealth);
     runForAllNodes(RaftNode::handleTick);
     if (nowMillis >= nextCheckMillis) {
       nextCheckMillis =
@@ -340,13 +350,14 @@ public final class RaftLoop implements Executor, Closeable {
     }
   }
 
-  private void logPeerHealth(String peerName) {
+  private void reportPeerHealth(String peerName) {
     if (!server.hasFailed(peerName)) {
       if (failedPeerNames.remove(peerName)) {
         logger.info("node={} answers again", peerName);
       }
     } else if (failedPeerNames.add(peerName)) {
       logger.warn("node={} has not answered within the failure timeout", peerName);
+      peerFailureListener.run();
     }
   }
 

@@ -24,6 +24,17 @@ class CopySchedulerTest {
   }
 
   @Test
+  void limitsWorkAtOnceForTakeoverAndRecoversGradually() {
+    scheduler.reduceRateToMinimum();
+    assertThat(scheduler.getWorkLimit()).isCloseTo(0.25, within(1e-6));
+
+    adjustRate(/* count= */ 12);
+    assertThat(scheduler.getWorkLimit()).isLessThan(0.5);
+    adjustRate(/* count= */ 32);
+    assertThat(scheduler.getWorkLimit()).isCloseTo(2, within(1e-6));
+  }
+
+  @Test
   void defersOtherCopiesOnlyWhileCheckpointIsPending() {
     // Its waits throw instead of blocking.
     var closedClient = new CatchUpClient(/* channel= */ null, () -> true);
