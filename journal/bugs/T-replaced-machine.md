@@ -6,7 +6,7 @@
   It forms a quorum with c1. In the run, 14 acknowledged starts were gone and 14 calls were repeated.
 - **Cause:** a marker shows that its disk was not rolled back, but not that no other disk has served under that name. No loss was accepted, so there is no branch that could show it.
 - **Fix:** a marker has a generation, which increases at each start without a joined shard. Every envelope carries the sender's, and the latest that the sender knows of the recipient.
-  A server saves a higher generation before it processes the envelope, and drops envelopes of a lower one. A server that learns of a higher generation of its own name revokes its marker, and rejoins.
+  A server saves a higher generation before it processes the envelope, and drops envelopes of a lower one. A server that learns of a higher generation of its own name revokes its marker, and rejoins like a disk that has lost records.
   The new machine needs every other voter's answer to join, so every later quorum with the old machine includes a server that knows.
 
 | Option | Verdict |
@@ -19,9 +19,13 @@
 
 A generation starts from the wall clock, but no clock decides: a new machine whose generation is too low is told so, and takes a higher one.
 
-**The price.** Starting an empty machine under a running node's name revokes that node's marker, even if the new one never joins. During another outage it then needs `--confirm-disk-current`.
+**The first version lost writes in an independent check** on real servers, which it passed in six other variants. The replacement and b1 acknowledged writes, b1's disk was lost, and the old machine returned beside c1.
+If the empty b1 had its answer before c1 fenced it, b1 joined on that answer. Otherwise the old machine counted as merely rebooted. Both times the shard continued without the operator, although the replacement's disk was intact.
+A fenced machine now records that its logs have lost records, and a rejoin starts again when a voter's generation rises. `ReturnedDiskTest.reportsLossIfReplacedMachineReturnsBesideEmptyDisk` failed first in both orders.
 
-**What stays assumed.** Two replaced machines that reach only each other form a quorum. A replacement that starts with `--confirm-disk-current` skips the rejoin, so a voter that is down does not learn of it.
+**The price.** Starting an empty machine under a running node's name revokes that node's marker, even if the new one never joins. It then counts as a disk that has lost records, so during another outage it waits for that to end.
+
+**What stays assumed.** Two replaced machines that reach only each other form a quorum. An old machine that was rebooted is an [old copy](../../docs/promises.md) like any other. A replacement that starts with `--confirm-disk-current` skips the rejoin, so a voter that is down does not learn of it.
 
 **A changed test.** In `ReturnedDiskTest.retainsNewWritesIfTwoDisksWithEarlierBranchOfTheirOwnReturn`, the two returned machines now lose their markers at the first contact.
 It requires the reported conflict before the current server stops instead of afterward, and afterward that neither has joined.

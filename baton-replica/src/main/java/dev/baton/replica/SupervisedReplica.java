@@ -14,6 +14,7 @@ import dev.baton.replica.catchup.CopyScheduler;
 import dev.baton.replica.catchup.HistoryBackfill;
 import dev.baton.replica.catchup.LogRetention;
 import dev.baton.replica.catchup.StateProgress;
+import dev.baton.replica.raft.PeerReplacedException;
 import dev.baton.replica.raft.RaftNode;
 import dev.baton.replica.raft.ReplicaContext;
 import dev.baton.replica.raft.ReplicaDivergedException;
@@ -321,7 +322,9 @@ final class SupervisedReplica implements Replica, StateProgress {
       }
       if (reason instanceof ReplicaDivergedException) {
         hasDiverged = true;
-      } else if (!isClosed() && !(reason instanceof SnapshotInstalledException)) {
+      } else if (!isClosed()
+          && !(reason instanceof SnapshotInstalledException
+              || reason instanceof PeerReplacedException)) {
         logger.error(
             "The replica of shard={} has stopped, and restarts in {} ms",
             context.getShard(),

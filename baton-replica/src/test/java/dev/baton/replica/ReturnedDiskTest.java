@@ -5,11 +5,13 @@ import static dev.baton.replica.TestCluster.NODE_NAMES;
 import static dev.baton.replica.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.raft.Message;
 import dev.baton.storage.file.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -338,6 +340,47 @@ class ReturnedDiskTest extends ClusterTestBase {
     cluster.startNodeWithConfirmedDisk("c");
 
     assertNoLeaderUntilSecondNodeReturns();
+  }
+
+  /** The empty node either has the old machine's answer before it is fenced, or starts later. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsLossIfReplacedMachineReturnsBesideEmptyDisk(boolean answersBeforeFence)
+      throws IOException {
+    replaceMachine();
+    commitWithoutThirdNodeAndStopAll();
+    Files.move(cluster.getDataDirectory("a"), root.resolve("a-replacement"));
+    FileOperations.deleteDirectory(cluster.getDataDirectory("b"));
+    FileOperations.deleteDirectory(root.resolve("b-marker"));
+    var hasAnswered = new AtomicBoolean();
+    cluster.network.setMessageFilter(
+        (_, receiverName, body) -> {
+          if (receiverName.equals("b") && body instanceof Message.PositionAnswer) {
+            hasAnswered.set(true);
+          }
+          return true;
+        });
+
+    startWithOriginalDiskAndMarker();
+    if (answersBeforeFence) {
+      cluster.startNode("b");
+      awaitCondition().untilTrue(hasAnswered);
+      cluster.startNode("c");
+    } else {
+      awaitCondition().until(cluster.getNode("a").replica::hasJoined);
+      cluster.startNode("c");
+      awaitCondition().until(() -> !cluster.getNode("a").replica.hasJoined());
+      cluster.startNode("b");
+    }
+
+    awaitCondition()
+        .failFast(cluster::hasLeader)
+        .until(() -> cluster.getNode("b").journal.listLostShards().contains(0));
+    cluster.cutPower(List.of("a"));
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
+    Files.move(root.resolve("a-replacement"), cluster.getDataDirectory("a"));
+    cluster.startNode("a");
+    cluster.assertNoLossOnAnyNode();
   }
 
   @Test

@@ -7,7 +7,10 @@ import dev.baton.storage.log.Marker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 
@@ -46,6 +49,11 @@ public final class MarkerGenerations {
   private volatile GenerationTable table = GenerationTable.getDefaultInstance();
 
   private GenerationTable syncedTable;
+
+  /** The generation of each peer's last admitted envelope, until a higher one is known. */
+  private final Map<String, Long> admittedGenerationsByName = new HashMap<>();
+
+  private final Set<String> supersededNames = new HashSet<>();
 
   /**
    * Loads the tables. It must precede the recovery of the log, which applies a confirmation to
@@ -87,12 +95,27 @@ public final class MarkerGenerations {
       mergeGenerations(generationsByName, generations.getTable().getGenerationByNameMap());
       generationsByName.put(senderName, generations.getSender());
       saveTable(generationsByName, ownGeneration);
+      admittedGenerationsByName.forEach(
+          (name, generation) -> {
+            if (generation < table.getGenerationByNameOrDefault(name, 0)) {
+              supersededNames.add(name);
+            }
+          });
+      admittedGenerationsByName.keySet().removeAll(supersededNames);
     }
     if (generations.getRecipient() > ownGeneration) {
       latestGeneration = Math.max(latestGeneration, generations.getRecipient());
       return false;
     }
+    admittedGenerationsByName.putIfAbsent(senderName, generations.getSender());
     return true;
+  }
+
+  /** Returns, once, each peer whose admitted envelopes have turned out to be of an old marker. */
+  List<String> takeSupersededNames() {
+    List<String> names = List.copyOf(supersededNames);
+    supersededNames.clear();
+    return names;
   }
 
   /** Returns whether another machine has started under this node's name since its marker did. */

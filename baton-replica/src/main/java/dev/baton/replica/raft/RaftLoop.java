@@ -157,7 +157,9 @@ public final class RaftLoop implements Executor, Closeable {
 
   Replica addNode(RaftNode node, StoredLog storedLog, Snapshot store, Assignment assignment) {
     checkState(
-        !isRenewingMarker && (!storedLog.isCurrent() || hasJoinedLog(node.getShard())),
+        !isRenewingMarker
+            && (storedLog.hardState().hasLostRecords()
+                || !log.getShardLog(node.getShard()).getHardState().hasLostRecords()),
         "The marker was revoked during the start of shard=%s",
         node.getShard());
     Replica replica =
@@ -232,24 +234,27 @@ public final class RaftLoop implements Executor, Closeable {
     return EMPTY_REPLY;
   }
 
-  private boolean hasJoinedLog(int shard) {
-    try {
-      return log.getShardLog(shard).hasJoined();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   /** Returns false if the sender's machine, or this one, has been replaced. */
   private boolean admitEnvelope(String senderName, RaftGenerations senderGenerations) {
     try {
-      return generations.recordEnvelope(senderName, senderGenerations);
+      boolean isAdmitted = generations.recordEnvelope(senderName, senderGenerations);
+      generations.takeSupersededNames().forEach(this::restartRejoins);
+      return isAdmitted;
     } catch (IOException e) {
       if (errorLogLimiter.tryAcquire()) {
         logger.error("Ignoring node={}, because its generation cannot be saved", senderName, e);
       }
       return false;
     }
+  }
+
+  private void restartRejoins(String peerName) {
+    runForAllNodes(
+        node -> {
+          if (!node.getStatus().hasJoined() && node.hasMember(peerName)) {
+            stopNode(node, new PeerReplacedException());
+          }
+        });
   }
 
   /** Stops every replica, and renews the marker once no pending write can record a join. */
@@ -259,16 +264,26 @@ public final class RaftLoop implements Executor, Closeable {
         nodeName);
     isRenewingMarker = true;
     failAllNodes(new IOException("The marker is revoked"));
-    var _ = awaitWrites().thenRun(() -> execute(this::finishMarkerRenewal));
+    var _ =
+        awaitWrites()
+            .thenCompose(_ -> log.submitLostRecords())
+            .thenRunAsync(this::finishMarkerRenewal, this)
+            .exceptionally(
+                failure -> {
+                  logger.error(
+                      "Cannot renew the marker. No replica runs until this server restarts.",
+                      failure);
+                  return null;
+                });
   }
 
   private void finishMarkerRenewal() {
     try {
       generations.renewMarker();
-      isRenewingMarker = false;
     } catch (IOException e) {
-      logger.error("Cannot renew the marker. No replica runs until this server restarts.", e);
+      throw new UncheckedIOException(e);
     }
+    isRenewingMarker = false;
   }
 
   private void receiveEnvelope(Envelope envelope) {

@@ -214,6 +214,17 @@ public final class SharedLog implements Closeable {
     return submitRecords(LogRecords.encodeWrites(writes)).thenRun(() -> setMarkers(writes));
   }
 
+  /** Records that every shard's log may lack votes and acknowledged entries. */
+  public CompletableFuture<Void> submitLostRecords() {
+    return submitWrites(
+        shardLogs.stream()
+            .<Write>map(
+                log ->
+                    new Write.SaveHardState(
+                        log.getShard(), log.getHardState().withLostRecords(true)))
+            .toList());
+  }
+
   /** Records that the logs of {@code shards} are empty because the cluster is being created. */
   public void saveNewShards(List<Integer> shards) throws IOException {
     awaitWrite(
