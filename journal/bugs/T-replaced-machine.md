@@ -1,6 +1,6 @@
 # A replaced machine returned with its marker, and acknowledged writes were lost
 
-- **Status:** fixed by `MarkerGenerations`. `ReturnedDiskTest.formsNoQuorumWithReplacedMachineWhoseOnlyPeerHasMissedWrites` was an expected failure, and now passes.
+- **Status:** fixed by `MarkerGenerations`. `ReturnedDiskTest.formsNoQuorumWithReplacedMachineWhoseOnlyPeerHasMissedWrites` was an expected failure, and now passes. `RelayedReplacementTest` has the same sequence on sockets, through a relay.
 - **Found by:** the [review of the lineage](../lineage.md#independent-review-of-dated-branches), on real servers.
 - **Sequence:** an empty machine replaces a1 under the same name. It acknowledges writes with b1 while c1 is down. Then it and b1 stop, and the old machine returns without a reboot.
   It forms a quorum with c1. In the run, 14 acknowledged starts were gone and 14 calls were repeated.
