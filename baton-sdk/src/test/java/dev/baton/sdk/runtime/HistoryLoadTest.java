@@ -9,6 +9,7 @@ import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
 import java.lang.ref.WeakReference;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,6 +42,22 @@ class HistoryLoadTest extends RuntimeFixture {
     sendHistory(createHistory(ID, "first"));
 
     assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(ID, ID);
+  }
+
+  @Test
+  void startsAllReplaysButOneWhileTheLoaderIsLocked() {
+    List<ExecutionId> ids =
+        IntStream.range(0, 10).mapToObj(index -> createId("t" + index)).toList();
+    ids.forEach(this::wakeTask);
+    takeMessages();
+
+    synchronized (session.getLoader()) {
+      ids.forEach(id -> sendHistory(createHistory(id, "first")));
+
+      await().until(() -> sentMessages.size() == ids.size() - 1);
+    }
+
+    await().until(() -> sentMessages.size() == ids.size());
   }
 
   @Test
