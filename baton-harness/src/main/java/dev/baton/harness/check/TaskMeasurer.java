@@ -175,10 +175,7 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
       readyNanos = causeNanos + delayed.sleepNanos;
     }
     long sentNanos = findSentNanos(task, delayed);
-    boolean waitsForOperator =
-        ExposureRules.needsOperator(exposed)
-            || (ExposureRules.needsOperator(delayed) && sentNanos > delayed.listedNanos);
-    if (!waitsForOperator
+    if (!ExposureRules.needsOperator(exposed)
         && hasHappened(readyNanos)
         && (!delayed.arrivals.isEmpty() || sentNanos >= readyNanos)) {
       measurements.addExposedCallDelay(

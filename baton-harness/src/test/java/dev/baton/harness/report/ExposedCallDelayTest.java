@@ -119,22 +119,6 @@ class ExposedCallDelayTest {
   }
 
   @Test
-  void leavesOutANextCallThatWasNeverSentAndNeedsAnOperator() throws IOException {
-    exposeCall(startUndeduplicatedTask(), 10.1, 11.5)
-        .listEffect(1, 12)
-        .readFinalStatus(
-            19,
-            StatusSummary.State.RUNNING,
-            HistoryBuilder.createStep(0, StepStatus.State.SUCCEEDED),
-            HistoryBuilder.createStep(1, StepStatus.State.UNRESOLVED));
-
-    Exposure exposure = computeExposure();
-
-    assertThat(exposure.operatorCount()).isOne();
-    assertThat(exposure.callDelay().count()).isZero();
-  }
-
-  @Test
   void reportsProvidersWithDeduplicationSeparately() throws IOException {
     exposeCall(history.startTask(9, CALL, CALL), 11, 11.4)
         .sendCall(1, 11.5, 17)
