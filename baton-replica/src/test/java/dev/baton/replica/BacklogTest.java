@@ -8,6 +8,8 @@ import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Range;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.StartTask;
 import dev.baton.raft.Envelope;
 import dev.baton.raft.LineagePosition;
 import dev.baton.raft.LogPosition;
@@ -28,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -257,6 +260,40 @@ class BacklogTest extends ClusterTestBase {
             () ->
                 node.snapshotEntryCounts.stream()
                     .anyMatch(count -> count >= middleCounts.upperEndpoint()));
+  }
+
+  @Test
+  void syncsHistoriesWhileItAppliesItsBacklog() throws IOException {
+    cluster.cutPower(List.of(returningName));
+    int inputBytes = 64 << 10;
+    for (int value = 1; value <= BACKLOG_BYTES / inputBytes; value++) {
+      LogEntry.Builder entry = TestNode.createEntry(value, inputBytes).toBuilder();
+      StartTask.Builder start = entry.getCommandsBuilder(0).getStartTaskBuilder();
+      start.getSpecificationBuilder().setInput(start.getDigest());
+      start.clearDigest();
+      leader.proposeEntry(entry.build()).join();
+    }
+    isAnotherShardApplying = true;
+    cluster.startNodeWithoutStoreMaintenance(returningName);
+    TestNode node = cluster.getNode(returningName);
+    awaitCondition().until(() -> node.replica.hasBacklog() && node.replica.hasState());
+    var maxUnsyncedBytes = new LongAccumulator(Math::max, 0);
+
+    sampleUnsyncedBytes(node, maxUnsyncedBytes);
+    isAnotherShardApplying = false;
+    awaitCondition().until(() -> node.getLastAppliedIndex() == leader.getLastAppliedIndex());
+
+    assertThat(maxUnsyncedBytes.get()).isBetween(1L, BACKLOG_BYTES / 2L);
+  }
+
+  private static void sampleUnsyncedBytes(TestNode node, LongAccumulator maxUnsyncedBytes) {
+    node.shardExecutor.execute(
+        () -> {
+          maxUnsyncedBytes.accumulate(node.getRocksStore().getUnsyncedHistoryBytes());
+          if (node.replica.hasBacklog()) {
+            sampleUnsyncedBytes(node, maxUnsyncedBytes);
+          }
+        });
   }
 
   private static void delayEntriesOfBacklog(TestNode node) {

@@ -356,11 +356,19 @@ final class EntryApplier {
     long lastIndex = Math.min(commitIndex, firstIndex - 1 + freeBytes / MIN_ENTRY_WEIGHT_BYTES);
     isReading = true;
     isCatchingUp = true;
-    context.blockingExecutor().execute(() -> readEntries(firstIndex, lastIndex, freeBytes));
+    boolean isPaced = isBacklog && !isUrgent;
+    context
+        .blockingExecutor()
+        .execute(() -> readEntries(firstIndex, lastIndex, freeBytes, isPaced));
   }
 
-  private void readEntries(long firstIndex, long lastIndex, long maxBytes) {
+  private void readEntries(long firstIndex, long lastIndex, long maxBytes, boolean isPaced) {
     try {
+      GuardedStore store = loadedStore;
+      if (isPaced && store != null) {
+        // Apply can be faster than the disk, and the log's syncs would wait behind its histories.
+        store.getDelegate().syncHistoriesIfDue();
+      }
       List<Entry> entries = context.log().readEntries(firstIndex, lastIndex, maxBytes);
       checkState(
           !entries.isEmpty(), "The log of shard=%s lacks index=%s", context.getShard(), firstIndex);

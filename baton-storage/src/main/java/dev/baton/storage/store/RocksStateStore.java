@@ -486,10 +486,19 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
             migration.finishMigration();
             logger.info("Migrated the store in {}", directory);
           }
-          if (history.getAppender().getUnsyncedBytes() >= MAX_UNSYNCED_HISTORY_BYTES) {
-            history.getAppender().syncFiles();
-          }
         });
+    syncHistoriesIfDue();
+  }
+
+  /** Blocks for a sync of the history files, unless few of their bytes are unsynced. */
+  public void syncHistoriesIfDue() {
+    if (getUnsyncedHistoryBytes() >= MAX_UNSYNCED_HISTORY_BYTES) {
+      runOperation(history.getAppender()::syncFiles);
+    }
+  }
+
+  public long getUnsyncedHistoryBytes() {
+    return history.getAppender().getUnsyncedBytes();
   }
 
   /** See {@link LabelEraser#eraseLabels}. */
