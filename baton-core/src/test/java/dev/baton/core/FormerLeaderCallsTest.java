@@ -41,7 +41,7 @@ class FormerLeaderCallsTest extends ShardFixture {
     Command confirmation = handOverDelayedCall(RecordingGateway.DEDUPLICATING);
     assertThat(gateway.calls).hasSize(2);
 
-    gateway.calls.getLast().completeWith(ATTEMPT_STATUS_UNKNOWN);
+    gateway.calls.getLast().sendAndCompleteWith(ATTEMPT_STATUS_UNKNOWN);
     for (int second = 0; second < 5; second++) {
       runFor(Duration.ofSeconds(1));
       executeCommand(confirmation.toBuilder());
@@ -56,7 +56,7 @@ class FormerLeaderCallsTest extends ShardFixture {
   void listsAnUnknownResendOnceTheDelayedCallIsKnownNotToBeSent() {
     long delayedTerm = term;
     Command confirmation = handOverDelayedCall(RecordingGateway.DEDUPLICATING);
-    gateway.calls.getLast().completeWith(ATTEMPT_STATUS_UNKNOWN);
+    gateway.calls.getLast().sendAndCompleteWith(ATTEMPT_STATUS_UNKNOWN);
     settle();
 
     Command.Builder report = confirmation.toBuilder();
@@ -97,7 +97,7 @@ class FormerLeaderCallsTest extends ShardFixture {
     assertThat(gateway.calls).hasSize(1);
 
     executeCommand(confirmation.toBuilder());
-    runFor(Duration.ofMillis(500));
+    runFor(Duration.ofMillis(200));
     return confirmation;
   }
 
