@@ -83,6 +83,37 @@ class FormerLeaderCallsTest extends ShardFixture {
     assertThat(listEffects(false)).isEmpty();
   }
 
+  @Test
+  void resendsALiveLeadersCallOnlyOnceItsConfirmationsAreLate() {
+    startEffect(RecordingGateway.DEDUPLICATING);
+    GatewayReport confirmation = GatewayReport.newBuilder().addOpenTerms(term).build();
+    liveLeaderTerms.add(term);
+    electLeader();
+    for (int index = 0; index < 5; index++) {
+      runFor(Duration.ofMillis(500));
+      executeCommand(Command.newBuilder().setGatewayReport(confirmation));
+    }
+    assertThat(gateway.calls).hasSize(1);
+
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(gateway.calls).hasSize(2);
+    assertThat(listEffects(false)).isEmpty();
+  }
+
+  @Test
+  void doesNotCountItsOwnPauseAsALateConfirmation() {
+    startEffect(RecordingGateway.DEDUPLICATING);
+    liveLeaderTerms.add(term);
+    electLeader();
+    settle();
+
+    advanceClock(Duration.ofSeconds(1));
+    runFor(Duration.ofMillis(500));
+
+    assertThat(gateway.calls).hasSize(1);
+  }
+
   /** Returns the former leader's confirmation, which the successor has received once. */
   private Command handOverDelayedCall(String provider) {
     assertThat(startEffect(provider).permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);

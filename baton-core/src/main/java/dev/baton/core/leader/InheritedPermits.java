@@ -1,6 +1,7 @@
 package dev.baton.core.leader;
 
 import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.core.port.Election;
@@ -22,7 +23,7 @@ import java.util.function.LongPredicate;
 /**
  * Lists the open permits of earlier terms as unresolved, unless their gateway keeps confirming
  * them. Those of a silent leader are reconciled at once, but listed no sooner, because it may only
- * have paused. So are those that their gateway reports as delayed. See
+ * have paused. So are those that their gateway reports as delayed, or confirms late. See
  * journal/inherited-permits.md.
  */
 final class InheritedPermits {
@@ -30,6 +31,12 @@ final class InheritedPermits {
 
   /** A server that has never been silent still has its calls, and is at most overloaded. */
   private static final long LIVE_SERVER_CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(20);
+
+  /** Three missing confirmations show that results wait behind a congested link or thread. */
+  private static final long LATE_CONFIRMATION_NANOS = MILLISECONDS.toNanos(750);
+
+  /** After a longer interval, confirmations may still be in this thread's queue. */
+  private static final long MAX_TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
   private final Map<Long, Long> confirmedAtNanosByTerm = new TreeMap<>();
   // Also for terms whose permits have expired, because their gateway can return.
@@ -44,10 +51,15 @@ final class InheritedPermits {
   /** Those of {@link #delayedTerms} whose permits have not expired yet. */
   private final Set<Long> unexpiredDelayedTerms = new HashSet<>();
 
+  private long lastTickNanos;
+  private long responsiveSinceNanos;
+
   /** This server's own gateway has calls or results of {@code localOpenTerms}. */
   InheritedPermits(LeaderContext context, Election election, List<Long> localOpenTerms) {
     this.context = context;
     hasLiveLeader = election.hasLiveLeader();
+    lastTickNanos = context.getNanos();
+    responsiveSinceNanos = lastTickNanos;
     for (OpenStep step : context.state().getSteps().getCalls()) {
       if (step.hasOpenPermit()) {
         confirmedAtNanosByTerm.put(step.getRecord().getOpenPermitTerm(), context.getNanos());
@@ -102,12 +114,20 @@ final class InheritedPermits {
 
   /** {@code listener} receives each term whose expiry has just been queued. */
   void proposeExpiries(LongConsumer listener) {
+    long nowNanos = context.getNanos();
+    if (nowNanos - lastTickNanos > MAX_TICK_INTERVAL_NANOS) {
+      responsiveSinceNanos = nowNanos;
+    }
+    lastTickNanos = nowNanos;
     Iterator<Map.Entry<Long, Long>> confirmations = confirmedAtNanosByTerm.entrySet().iterator();
     while (confirmations.hasNext()) {
       Map.Entry<Long, Long> confirmation = confirmations.next();
       long term = confirmation.getKey();
-      boolean isUnconfirmed =
-          context.getNanos() - confirmation.getValue() >= selectTimeoutNanos(term);
+      long silenceNanos = nowNanos - confirmation.getValue();
+      if (Math.min(silenceNanos, nowNanos - responsiveSinceNanos) >= LATE_CONFIRMATION_NANOS) {
+        recordDelayedTerm(term);
+      }
+      boolean isUnconfirmed = silenceNanos >= selectTimeoutNanos(term);
       if (unexpiredDelayedTerms.remove(term) || isUnconfirmed || term == silentTerm) {
         ExpirePermits.Builder expiry =
             buildExpiry(term)
@@ -118,6 +138,7 @@ final class InheritedPermits {
         if (!expiry.getDefersListing()) {
           confirmations.remove();
         }
+        delayedTerms.add(term);
         listener.accept(term);
       }
     }
