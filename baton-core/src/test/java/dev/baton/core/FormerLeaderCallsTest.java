@@ -241,6 +241,40 @@ class FormerLeaderCallsTest extends ShardFixture {
   }
 
   @Test
+  void keepsUnconfirmedCallsPendingWhileTheirServerAnswersBetweenShortSilences() {
+    startEffect(RecordingGateway.PLAIN);
+    long formerTerm = term;
+    electLeader();
+
+    for (int index = 0; index < 5; index++) {
+      runFor(Duration.ofMillis(1_400));
+      answeringLeaderTerms.add(formerTerm);
+      runFor(Duration.ofMillis(100));
+      answeringLeaderTerms.clear();
+    }
+    assertThat(listEffects(false)).isEmpty();
+
+    answeringLeaderTerms.add(formerTerm);
+    runFor(Duration.ofSeconds(1));
+    assertThat(listEffects(false)).hasSize(1);
+  }
+
+  @Test
+  void listsUnconfirmedCallsTwoSecondsAfterTheLastAnswerOfTheirServer() {
+    startEffect(RecordingGateway.PLAIN);
+    answeringLeaderTerms.add(term);
+    electLeader();
+    runFor(Duration.ofSeconds(3));
+
+    answeringLeaderTerms.clear();
+    runFor(Duration.ofMillis(1_800));
+    assertThat(listEffects(false)).isEmpty();
+
+    runFor(Duration.ofMillis(400));
+    assertThat(listEffects(false)).hasSize(1);
+  }
+
+  @Test
   void listsUnconfirmedCallsAsSoonAsTheirServerIsSilent() {
     startEffect(RecordingGateway.PLAIN);
     liveLeaderTerms.add(term);

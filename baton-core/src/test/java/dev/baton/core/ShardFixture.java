@@ -73,6 +73,7 @@ abstract class ShardFixture {
   final List<LogEntry> committedEntries = new ArrayList<>();
   final List<Command> forwardedCommands = new ArrayList<>();
   final Set<Long> liveLeaderTerms = new HashSet<>();
+  final Set<Long> answeringLeaderTerms = new HashSet<>();
   final List<RuntimeException> queryFailures = new ArrayList<>();
   final List<String> taskMetrics = new ArrayList<>();
   RecordingWorker worker;
@@ -171,7 +172,13 @@ abstract class ShardFixture {
   void startNextTerm() {
     shard.startLeading(
         (unusedTerm, entry) -> proposedEntries.add(convertEntry(entry)),
-        new Election(++term, nowNanos, areAllVotersAlive, liveLeaderTerms::contains, lossTerms));
+        new Election(
+            ++term,
+            nowNanos,
+            areAllVotersAlive,
+            liveLeaderTerms::contains,
+            answeringLeaderTerms::contains,
+            lossTerms));
   }
 
   /** Returns {@code entry} as a leader of the release with {@code commonEntryFormat} wrote it. */

@@ -171,7 +171,7 @@ final class HostedReplica implements ReplicaApplication, Leadership.Host {
   }
 
   private void runChecks() {
-    liveLeaders.removeSilentLeaders();
+    liveLeaders.updateLiveness();
     startLeadershipIfReady();
     if (leadership != null) {
       leadership.runChecks();

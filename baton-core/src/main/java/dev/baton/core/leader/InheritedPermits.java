@@ -32,6 +32,9 @@ final class InheritedPermits {
   /** A server that has never been silent still has its calls, and is at most overloaded. */
   private static final long LIVE_SERVER_CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(20);
 
+  /** A server that answers after a silence has a congested link, or has restarted. */
+  private static final long ANSWERING_SERVER_CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(8);
+
   /** Three missing confirmations show that results wait behind a congested link or thread. */
   private static final long LATE_CONFIRMATION_NANOS = MILLISECONDS.toNanos(750);
 
@@ -41,9 +44,11 @@ final class InheritedPermits {
   private final Map<Long, Long> confirmedAtNanosByTerm = new TreeMap<>();
   // Also for terms whose permits have expired, because their gateway can return.
   private final Map<Long, Long> reportedAtNanosByTerm = new TreeMap<>();
+  private final Map<Long, Long> answeredAtNanosByTerm = new TreeMap<>();
   private final Set<Long> delayedTerms = new HashSet<>();
   private final LeaderContext context;
   private final LongPredicate hasLiveLeader;
+  private final LongPredicate hasAnsweringLeader;
 
   /** The term of a silent leader whose permits have not expired yet, or 0. */
   private long silentTerm;
@@ -58,6 +63,7 @@ final class InheritedPermits {
   InheritedPermits(LeaderContext context, Election election, List<Long> localOpenTerms) {
     this.context = context;
     hasLiveLeader = election.hasLiveLeader();
+    hasAnsweringLeader = election.hasAnsweringLeader();
     lastTickNanos = context.getNanos();
     responsiveSinceNanos = lastTickNanos;
     for (OpenStep step : context.state().getSteps().getCalls()) {
@@ -127,6 +133,9 @@ final class InheritedPermits {
       if (Math.min(silenceNanos, nowNanos - responsiveSinceNanos) >= LATE_CONFIRMATION_NANOS) {
         recordDelayedTerm(term);
       }
+      if (hasAnsweringLeader.test(term)) {
+        answeredAtNanosByTerm.put(term, nowNanos);
+      }
       boolean isUnconfirmed = silenceNanos >= selectTimeoutNanos(term);
       if (unexpiredDelayedTerms.remove(term) || isUnconfirmed || term == silentTerm) {
         ExpirePermits.Builder expiry =
@@ -162,8 +171,13 @@ final class InheritedPermits {
   }
 
   private long selectTimeoutNanos(long term) {
-    return hasLiveLeader.test(term)
-        ? LIVE_SERVER_CONFIRMATION_TIMEOUT_NANOS
+    if (hasLiveLeader.test(term)) {
+      return LIVE_SERVER_CONFIRMATION_TIMEOUT_NANOS;
+    }
+    Long answeredAtNanos = answeredAtNanosByTerm.get(term);
+    return answeredAtNanos != null
+            && context.getNanos() - answeredAtNanos < CONFIRMATION_TIMEOUT_NANOS
+        ? ANSWERING_SERVER_CONFIRMATION_TIMEOUT_NANOS
         : CONFIRMATION_TIMEOUT_NANOS;
   }
 }

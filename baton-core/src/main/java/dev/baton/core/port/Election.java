@@ -11,6 +11,7 @@ import java.util.function.LongPredicate;
  *     open calls then stay pending while it confirms them, instead of being listed as unresolved.
  * @param hasLiveLeader returns, at the time of the call, whether the server that led an earlier
  *     term has answered ever since
+ * @param hasAnsweringLeader returns whether that server answers now, possibly after a restart
  * @param lossTerms the terms after which the log may lack acknowledged writes
  */
 public record Election(
@@ -18,6 +19,7 @@ public record Election(
     long lastForeignEntryNanos,
     boolean areAllVotersAlive,
     LongPredicate hasLiveLeader,
+    LongPredicate hasAnsweringLeader,
     LossTerms lossTerms) {
   /** Describes an election in a shard whose disks are known to be current. */
   public Election(
@@ -25,6 +27,12 @@ public record Election(
       long lastForeignEntryNanos,
       boolean areAllVotersAlive,
       LongPredicate hasLiveLeader) {
-    this(term, lastForeignEntryNanos, areAllVotersAlive, hasLiveLeader, LossTerms.NONE);
+    this(
+        term,
+        lastForeignEntryNanos,
+        areAllVotersAlive,
+        hasLiveLeader,
+        hasLiveLeader,
+        LossTerms.NONE);
   }
 }

@@ -89,7 +89,7 @@ public final class Leadership {
       return false;
     }
     phase = Phase.ACTIVE;
-    liveLeaders.removeSilentLeaders();
+    liveLeaders.updateLiveness();
     host.startListener(
         new Election(
             election.term(),
@@ -97,6 +97,7 @@ public final class Leadership {
             MILLISECONDS.toNanos(election.lastForeignEntryMillis() + 1),
             host.areAllVotersAlive(),
             liveLeaders::hasLiveLeader,
+            liveLeaders::hasAnsweringLeader,
             new LossTerms(
                 election.lossTerms().acceptedTerm(),
                 election.lossTerms().possibleTerm(),

@@ -426,7 +426,7 @@ public final class RaftNode {
     applier.runChecks(leadership != null, exceedsLogLimit);
     supplier.runChecks(current);
     reads.failExpiredRounds();
-    liveLeaders.removeSilentLeaders();
+    liveLeaders.updateLiveness();
     reporter.reportStatus(current);
     reporter.reportBacklog(!applier.isWitness() && hasBacklog());
     if (leadership != null) {
