@@ -125,3 +125,19 @@ Only a CPU use of 90% explained a thread's delay, but one thread saturates befor
 
 A thread's delay is now no bottleneck while the server and half of its peers use 60% of their CPU, or while all peers have queues of 30 ms themselves. Disks, links, workers and the comparison of capacities still count.
 The scenario then passed. The cost: in such a cluster, a server whose threads are slow for another reason keeps its shards until its CPU use shows it. `SlowServerSimulationTest.movesNothingForOneSaturatedThreadWhilePeersAreBusy` failed before.
+
+## A server that pauses
+
+In `slow/slow-server` the process runs for 10 ms in every 250. It had a takeover of 4.2 s, in two stalls. The runs below are single ones.
+
+| Observation | Cause | Change | Then |
+|---|---|---|---|
+| The limit fell after 2.4 s. | Pauses leave no standing delay for ten samples, and a mean had to last 1.4 s to rule out one long pause. | Three pauses during one delay rule that out too. | About 1.3 s |
+| Calls left the successor 0.9 s after its election. | Their permits were unused, and the slow server reported that after it had stepped down. | The entry that releases the lease reports them. | Not timed alone |
+| One run took 6.1 s, in five stalls. | The server lost a shard in an election and asked for it again. Each change of its count then postponed the limit by 2 s. | A server with an excessive mean delay asks for nothing. Recurring pauses lower the limit to 0, not to half. | 3.8 s, and no stall |
+
+`FormerLeaderCallsTest.plannedHandoverWaivesTheWaitAndKeepsOpenCallsPending` and `waitsForTheGatewayOfAnEarlierTermWhenItsSuccessorFails` took an unused permit for an open call. They now consume it first.
+`HandoverTest.successorReplacesAnUnusedPermitWithoutAReportOfTheFormerLeader` covers the unused one.
+
+**The same fault under load defeats the design.** At 7,500 calls/s the server has a twelfth of the CPU that it needs: the takeover took 13.6 s, and 1,821 effects were listed. Its limit fell after about 1.3 s, but its threads never sent the release.
+It answered just often enough to prevent an election for 3 s more, and the successors then waited 3 s for its send lease, which its slow commits had extended. Falling silent at once would make this a crash. That changes the consensus core, and was not built.

@@ -136,6 +136,23 @@ and a single report of the queueing delay was short often enough to let every st
 At full size, `peak-deployment` had no stall in the restarts of two runs, and a highest p99.9 of 400, 560 and 560 ms, and of 797, 550 and 620. **The target of 400 ms is missed.** While its owner is in another region, a task that must be loaded
 waits for three round trips of up to 80 ms, and a pause of that worker adds 100 to 200 ms.
 
+### Attempts to reach 400 ms
+
+A timeline of `overload/worker-deployment`, by region and with the collectors' logs, showed three causes:
+
+- **The new worker's first samples** saturate the region's two cores for 0.7 s, and delay all of its calls by 400 to 600 ms.
+- **The first drain step** moves a group of every shard at once, to workers that have hardly ever replayed a task: 500 to 720 ms.
+- **A remote owner.** A call after a sleep whose task must be loaded takes three round trips of up to 80 ms and a commit. The workers pause for 70 to 130 ms every 1 to 2 s, so such calls take 400 to 450 ms while nothing moves.
+
+| One run each, none with a stall | Peak call delay of the three restarts, ms |
+|---|---|
+| Unchanged, twice | 509, 564, 649 and 563, 596, 408 |
+| No samples, and a moved group's tasks with an open call or a due sleep are loaded at once | 854, 1,213, 1,747 |
+| The interval of samples falls from 400 ms, the shards begin to drain 250 ms apart, and the first group moves after 3 to 5 s | 423, 431, 604 |
+
+Without samples their peak was gone, but the first group on the cold worker cost more. The early loads showed no gain. The last row is within the spread of the first, and still fails for the third cause.
+Its harness also lagged by up to 227 ms. Neither variant was kept.
+
 ## Sessions on their own threads
 
 [K48](bugs/K48.md) concluded that this needs a second port, because Vert.x binds a connection to its event loop before the first request. Netty can move a channel, though:
