@@ -33,10 +33,20 @@ That rule has no unit test, because loopback has no such round trip.
 
 The successor led after 1.5 s, but results and reports of unsent calls arrived 2 to 3 s later, and the server was silent again and again for up to 1.4 s. Its request to reconcile would be as late, so the successor decides:
 
-- It reconciles a term's calls after 750 ms without a confirmation. Time in which its own thread did not tick does not count.
+- If their server has been silent, it reconciles a term's calls after 750 ms without a confirmation.
 - It lists them after 2 s only if their server has not answered for 2 s either, and otherwise after 8 s. The calls of a server that restarts within 2 s are therefore listed 6 s later than before.
 
-LINKTABLE
+The links of b, c and a were capped in turn at half of their use, 39 s apart:
+
+| Rules | Takeovers, s | Listed effects |
+|---|---|---|
+| Neither; only b, in two runs of `slow-regions` | 4.7 and 4.8 | 0 and 0 |
+| The first | 5.5, 4.1, 4.8 | 558 |
+| Both | 3.9, **9.0**, **8.2** | 0 |
+
+In these two runs the first rule also applied to servers that had never been silent. That showed no gain, and would add resends to a busy return, so it was narrowed.
+
+**The takeover from a capped link is not reliably within 5 s.** At the second fault of the last row, b had regained only one shard, and went to twelve at once. At the third, two transfers were lost on the congested link, and were repeated after 3.7 s.
 
 ## Tests
 

@@ -84,10 +84,11 @@ class FormerLeaderCallsTest extends ShardFixture {
   }
 
   @Test
-  void resendsALiveLeadersCallOnlyOnceItsConfirmationsAreLate() {
+  void resendsTheCallOfABrieflySilentLeaderOnceItsConfirmationsAreLate() {
     startEffect(RecordingGateway.DEDUPLICATING);
     GatewayReport confirmation = GatewayReport.newBuilder().addOpenTerms(term).build();
-    liveLeaderTerms.add(term);
+    areAllVotersAlive = true;
+    answeringLeaderTerms.add(term);
     electLeader();
     for (int index = 0; index < 5; index++) {
       runFor(Duration.ofMillis(500));
@@ -102,14 +103,12 @@ class FormerLeaderCallsTest extends ShardFixture {
   }
 
   @Test
-  void doesNotCountItsOwnPauseAsALateConfirmation() {
+  void resendsNoCallOfALeaderThatHasNeverBeenSilentForALateConfirmation() {
     startEffect(RecordingGateway.DEDUPLICATING);
     liveLeaderTerms.add(term);
     electLeader();
-    settle();
 
-    advanceClock(Duration.ofSeconds(1));
-    runFor(Duration.ofMillis(500));
+    runFor(Duration.ofSeconds(5));
 
     assertThat(gateway.calls).hasSize(1);
   }

@@ -23,8 +23,8 @@ import java.util.function.LongPredicate;
 /**
  * Lists the open permits of earlier terms as unresolved, unless their gateway keeps confirming
  * them. Those of a silent leader are reconciled at once, but listed no sooner, because it may only
- * have paused. So are those that their gateway reports as delayed, or confirms late. See
- * journal/inherited-permits.md.
+ * have paused. So are those that their gateway reports as delayed, or confirms late after a
+ * silence. See journal/inherited-permits.md.
  */
 final class InheritedPermits {
   private static final long CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -35,11 +35,8 @@ final class InheritedPermits {
   /** A server that answers after a silence has a congested link, or has restarted. */
   private static final long ANSWERING_SERVER_CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
-  /** Three missing confirmations show that results wait behind a congested link or thread. */
+  /** Three missing confirmations of a server that has been silent show a congested link. */
   private static final long LATE_CONFIRMATION_NANOS = MILLISECONDS.toNanos(750);
-
-  /** After a longer interval, confirmations may still be in this thread's queue. */
-  private static final long MAX_TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
   private final Map<Long, Long> confirmedAtNanosByTerm = new TreeMap<>();
   // Also for terms whose permits have expired, because their gateway can return.
@@ -56,16 +53,11 @@ final class InheritedPermits {
   /** Those of {@link #delayedTerms} whose permits have not expired yet. */
   private final Set<Long> unexpiredDelayedTerms = new HashSet<>();
 
-  private long lastTickNanos;
-  private long responsiveSinceNanos;
-
   /** This server's own gateway has calls or results of {@code localOpenTerms}. */
   InheritedPermits(LeaderContext context, Election election, List<Long> localOpenTerms) {
     this.context = context;
     hasLiveLeader = election.hasLiveLeader();
     hasAnsweringLeader = election.hasAnsweringLeader();
-    lastTickNanos = context.getNanos();
-    responsiveSinceNanos = lastTickNanos;
     for (OpenStep step : context.state().getSteps().getCalls()) {
       if (step.hasOpenPermit()) {
         confirmedAtNanosByTerm.put(step.getRecord().getOpenPermitTerm(), context.getNanos());
@@ -121,16 +113,12 @@ final class InheritedPermits {
   /** {@code listener} receives each term whose expiry has just been queued. */
   void proposeExpiries(LongConsumer listener) {
     long nowNanos = context.getNanos();
-    if (nowNanos - lastTickNanos > MAX_TICK_INTERVAL_NANOS) {
-      responsiveSinceNanos = nowNanos;
-    }
-    lastTickNanos = nowNanos;
     Iterator<Map.Entry<Long, Long>> confirmations = confirmedAtNanosByTerm.entrySet().iterator();
     while (confirmations.hasNext()) {
       Map.Entry<Long, Long> confirmation = confirmations.next();
       long term = confirmation.getKey();
       long silenceNanos = nowNanos - confirmation.getValue();
-      if (Math.min(silenceNanos, nowNanos - responsiveSinceNanos) >= LATE_CONFIRMATION_NANOS) {
+      if (silenceNanos >= LATE_CONFIRMATION_NANOS && !hasLiveLeader.test(term)) {
         recordDelayedTerm(term);
       }
       if (hasAnsweringLeader.test(term)) {
