@@ -8,6 +8,7 @@ Each file here records one design decision: the problem, every option with its n
 - [Ownership is bound to a session and a term](ownership.md)
 - [A send lease that follows the commit latency](send-lease.md)
 - [Open calls of a former leader](inherited-permits.md)
+- [The open calls of a slow former leader](delayed-calls.md)
 - [Which unknown effects are resent](resend-rules.md)
 - [Classifying replies on two routes](reply-classification.md)
 - [A refused HTTP/2 stream is unknown](refused-streams.md)
