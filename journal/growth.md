@@ -128,6 +128,15 @@ But it changes what the promises rest on, in at least these places:
 Until then `baton cluster init` writes four shards for each server, and the default stays 24, so existing clusters are unaffected. A user who starts with three servers must still predict growth beyond 12.
 Four for each server is a judgement: with two, one handover moves half of a server's load, and eight lengthen listings. The runs with two, four and eight differ less than their machines.
 
+**The default cannot carry 300,000 calls/s, and still should not rise.** A leader's shard thread needs about 54 µs a call: the 78 of two regions, less a follower's 25. It gets [a third of a core](#a-survivors-640-µs) on a busy machine, which is 6,000 calls/s.
+24 shards thus end near 145,000 calls/s, whatever the number of servers. That is computed; the highest measured rate of one shard is 4,200 calls/s, in run 1.
+
+| Default | Computed limit, calls/s | Cost on three servers | Verdict |
+|---|---|---|---|
+| **24** | 145,000 | | Kept: nearly five times the main job |
+| 72 | 430,000 | About 8% more CPU, by interpolation | Every new cluster would pay that, while CPU per call misses its target and limits two regions. |
+| 384 | 2.3 million | 77% more, and a p99 of 2.7 s, on 2 cores a region | Rejected |
+
 ## Central parts
 
 In run 4, with 97,000 exposed calls, one server was asked every 2 s:
@@ -148,11 +157,87 @@ Its share of the replicas falls only after [10 minutes](placement.md#replicas-by
 
 In run 8, the added server had four complete replicas after 17 s, and all nine after 98 s. No call stalled meanwhile, although region c failed during the moves. On the more saturated machines of run 7, only six moves had begun after 155 s.
 
-## Not tried
-
-Lower scheduling priority for the HTTP, compiler and compaction threads, so that a saturated server delays reads instead of calls.
-
 ## Why the survivors saturate
 
 **Question.** Eight survivors have 640 µs of CPU for each call, and a call costs about 380 on two regions. Three servers pass at the same load for each, and twelve do not, so twelve is the smallest size known to show it.
 Where does the rest go in the minute after a fault: uneven leaders, forwarding, workers' loads, retries, status queries, handovers, the collectors or the machines' network? Which of these depend on the number of servers?
+
+These runs have the scenario's present limits and the main job's clients, without a retry budget. Each had other machines.
+
+| Run | What changed | Checker | CPU µs a call: three regions, two | Crash: last stall ends, s; peak delay, s | Return | Isolation | Handovers |
+|---|---|---|---|---|---|---|---|
+| 10 | Profiled. Region a fails. Two survivors of the isolation lost 1.5 and 2.9 cores to their hosts. | P6: 6 | 430, 356 | 15; 3.1 | 58; 3.9 | To the end; 18.4 | 91 |
+| 11 | No return. [Thread priorities and JVM options](#what-did-not-help) vary. | No violation | 409, 332 | 9; 4.8 | | | 6 |
+| 12 | The first three [changes](#causes-that-need-many-servers). Region b fails. a1 was saturated before that. | No violation | 413, 356 | 52; 4.1 | 39; 4.1 | 13; 2.1 | 17 |
+| 13 | All four, and [admission that refuses starts before reads](capacity-loss.md). a3 has two cores. | Not checked: one generator started late, so the load was 87,500 calls/s | | | | | |
+
+### A survivor's 640 µs
+
+The means of run 10's eight survivors in the 20 s after the crash, and of the 25 s after those:
+
+| Use | Cores | µs a call | Later, cores |
+|---|---|---|---|
+| The server | 3.6 | 297 | 3.5 |
+| The worker | 0.9 | 78 | 0.8 |
+| The machines' software network | 1.5 | 124 | 1.5 |
+| Stolen by the host | 0.2 | 17 | 0.2 |
+| Idle | 1.6 | 132 | 1.8 |
+
+**There is no hidden cost: a call costs what it does on three servers, and a survivor cannot use the rest.**
+
+- The network's threads take about 50 µs for a TCP segment. A survivor has 35,000 to 38,000 a second: 19,000 with providers, of which 12,000 are their single replies, 9,000 to 14,000 with clients, and 5,000 with peers.
+  Baton decides only its own writes and acknowledgements. Halving those would save about 0.3 cores.
+- No saturated machine had less than 0.8 cores idle, while 13 to 17 threads waited for one. Their kernel has the parameter `sched_vcpu_pack=15`, which by its name packs threads onto fewer cores. It was left as it is.
+- A thread therefore waits twice as long as it runs, and is saturated at a third of a core. Shard, gateway and HTTP threads ran 20 to 31% of the time and waited 45 to 59%.
+- That leaves the mean survivor 0.6 to 0.8 cores, or 10%. **Machines differ by more:** with four shards each, the servers of run 12 had between 1.4 and 3.8 cores idle. One slow survivor of eight causes a stall, and eight machines nearly always include one.
+
+| Suspect | Finding |
+|---|---|
+| Uneven leaders after the loss | No. The elections give each survivor exactly six shards, unless one has limited itself before. |
+| Forwarding | No. The peer threads take 14 µs a call on two regions. |
+| Workers' loads | Small in the mean: the first 20 s cost 0.25 cores more than the next, for 4% fewer calls. But on a saturated machine the worker's one socket reader falls 3 to 4 MB behind, so calls after sleeps and signals stall first. |
+| Retries | Only as a consequence. A saturated survivor refused 2,500 to 4,700 requests a second, and its HTTP threads cost as much as while answering. The lost region's clients all move to one region, whose HTTP threads take 1.0 cores instead of 0.6. |
+| Status queries | No: about 100 a second on each server. |
+| Heap | No full collection, and under 2 GiB live. But a worker's young pause takes 150 to 470 ms every 4 to 5 s, for 0.7 s of CPU time, because its threads wait for cores too. That alone puts the p99 above 250 ms. |
+| Handovers | Yes, see below. |
+
+### Causes that need many servers
+
+Each change has a test that failed before it. The machines differ too much between runs to show one change's gain, so the figures are from `PlacementSimulation` or by count.
+
+| Observation | Cause | Change | Gain by itself |
+|---|---|---|---|
+| A slow server's shards all went to one peer, which then led eight. | All four shards of a leader had the same two followers. The earlier runs had taken the replicas for spread. | `InitialMembership` rotates the followers. | The most shards on one server after another's loss fall from 6 to 5. After a region's too, they fall from 12 to 9 on 12 servers and to 7 on 36. |
+| 52 handovers in the 28 s after run 10's isolation. One shard moved nine times. | A survivor whose stolen time varied gave its shards away, looked idle, and got them back. | During an outage a shard does not return for 20 s. | With varying cores, a shard moves at most 2.3 times in 30 s instead of 5.1. The model's stalls are unchanged. |
+| The only stall of run 11 was one shard, for 5 s after a handover. | Its groups stayed with the former leader's worker, which had few of the tasks. That session carried 1 MB/s at first, and one group left every 0.5 s. | Above a delay of 500 ms, groups leave at every commit. | They leave within 1 s instead of 8, in the unit test. |
+| In run 12, a1 stalled for the whole outage while a2 and a3 had 2.6 cores idle. | A bottleneck is judged against the other regions, which were busy too, and equal counts moved nothing. | A survivor asks a saturated leader for a shard if it would need less CPU, so shards pass along a chain. | In the model, three or four handovers relieve the slow server within 10 s. |
+
+- **Wrong first version of the hold-down:** it also kept a server that had lost cores from giving shards away, which tripled the model's stalled time.
+- **Wrong first version of the chain:** receivers passed their eighth shard on as after a takeover, and the model moved 30 shards a minute. A receiver now stops at one above its share.
+- Why that session was so slow is not established. A socket pair with a round trip of 60 ms needs 0.5 s of slow start after an idle period, at either MTU. A fixed receive buffer removes that only at an MTU of 60,000, and so was not added.
+
+Two causes from run 13 remain. A server that has limited itself to no shards still wins its part of a failed region's elections, and hands those shards over 1 to 2 s later.
+And a worker that replays nine shards counts as slow if the server's own threads have no queue, so that server gave all shards away.
+
+### What did not help
+
+In run 11 all survivors changed their threads' priorities every 10 s. The figures are the means of each half second's call delay, from 16 s after the crash on. The second row applied during the crash.
+
+| Priorities | Periods | p50, ms | p99, ms |
+|---|---|---|---|
+| Equal | 4 | 134 | 512 |
+| HTTP at nice 6; compilers, compaction and the store's writer at 10 | 3 | 121 | 488 |
+| The same with `SCHED_BATCH` | 4 | 123 | 451 |
+| Those at 10 and 14, and shard and gateway threads at 4, behind the worker | 4 | 122 | 497 |
+
+A tenth of the median is too little for the risks: slow compilers [delay a return](return-time.md), and a starved HTTP thread makes clients repeat their requests.
+
+The servers of that run also had different JVM options, two for each set. Touching the heaps at the start, and three carrier threads, changed less than the machines differ. A young generation of 256 MiB instead of 768 halved a worker's pauses and tripled their number.
+
+### The violations of P6
+
+P6 fails for a task that is not listed and has been idle for 10 s at its final read. All 44 of run 6 made their next call afterward, so none was lost. They were late by up to 25 s at that read, on survivors that had been saturated since the isolation.
+
+34 were sleeps. A timer that is 3 s late joins a backlog, newer timers pass it, and under pressure that backlog hardly moved: one fired 43 s late. It [now drains at the usual rate of timers](capacity-loss.md).
+The other ten, and four of run 10's six, waited for a worker or for the send of a saved call, and resumed too.
+The last two of run 10 were read as running after their last step. One is a race in the checker, which was left as it is: an operator's decision was acknowledged 0.1 s after that read was sent, so the 48 s before it counted as idle. The other's history was not printed.
