@@ -26,7 +26,7 @@ The earlier objection was that the first long pause follows a quiet minute. That
 **The median of 700 ms and the worst of 1 s are missed.** The faults are 44 s apart, so one survivor has always just returned, and regards nobody as regular. Its calls had a median of 888 ms, and the other's 672 ms.
 What remains above the floor of about 630 ms is [the workers' replays and pauses](takeover-preloading.md). The worst fault of the first run also had uneven shards, [for this reason](return-time.md#one-failure-counted-twice).
 
-The exposed calls of a region that cannot receive have a p99 of 13.5 and 16.0 s. Probably its gateway keeps confirming them, although no reply can reach it. That was not examined.
+The exposed calls of a region that cannot receive have a p99 of 13.5 and 16.0 s. [Their next calls wait for an operator](takeover-phases.md#a-region-that-cannot-receive).
 
 ## The port
 

@@ -1,0 +1,59 @@
+# The stall at the end of a return's backlog
+
+**Problem.** At full size a return had a peak call delay of 1.0 to 2.6 s, 13 to 20 s after the restart. It often came with a log sync of over 500 ms on two servers at once.
+
+## The cause
+
+`benchmarks/main-job` now prints the disk's counters and the blocked threads during the slowest sync. In five returns on a quiet host the peak began as the backlogs ended, and four stalled. During their slow syncs:
+
+| Measure | Value |
+|---|---|
+| Written | 320 to 700 MiB/s, which is about all that this disk takes |
+| Requests in the disk's queue | 17 to 30 on average |
+| Dirty pages | 0.7 to 1.5 GB; in one run they grew by 360 MB in a second |
+| Blocked | The log writers, flushes and history syncs of all three servers, in `fsync` |
+
+Once the log is copied and apply is compiled, the returned server produces histories faster than the disk takes them. One thread synced the stores in turn, so each sync grew, and the snapshot at a backlog's end synced all the rest.
+A sync of the log needs several requests in a row, and each waited behind those. The regions of a test share the disk. In production only the returned server's own log would wait.
+
+**Wrong guess: the deletion of segments.** On another machine, 750 MiB/s in files of 32 MiB delayed a small sync by at most 59 ms, and discarding 2.6 GiB/s by 31 ms.
+
+## Bounding the unsynced bytes
+
+| Option | Verdict |
+|---|---|
+| Each store's writer syncs at 7 MiB, one store of a server at a time | Measured below. Rejected, because it also throttles leaders: with syncs of 200 ms it carries 40 MB/s, and the load needs 60. |
+| **A backlog syncs its store before it reads more entries** | Chosen. Only a follower's backlog waits, on a thread that serves no shard. A leader, or a backlog at the log's limit, does not. |
+
+The first option at full size, on a contended host:
+
+| Run | Disk from 14 to 20 s, MiB/s | Longest log sync then, ms | p99.9 then, ms | Backlogs applied, s |
+|---|---|---|---|---|
+| 1 | 270 to 810 | At most 210 | 314 to 362 | 17.6 |
+| 2, in which later syncs of 4 MiB took 500 ms | 570 to 630 | At most 190 | 436 to 555, and later up to 1,822 | 35.2 |
+| 3 | 450 to 670 | 101 | 402 to 718 | Half of them by 18.7 |
+
+`BacklogTest.syncsHistoriesWhileItAppliesItsBacklog` had 22 MB unsynced before the change, and 4.5 MB after it.
+
+## The handovers
+
+After a handover, each group that moves to the local worker drops the updates and permits in its pipeline. Those calls need three commits and a load, and are the slowest of a return.
+That was 420 to 500 ms on a server with compiled code, if a worker paused in between. A restarted one is saturated by its compilers for another 15 s, its commits take 200 to 400 ms, and the peak is 700 to 900 ms.
+**So 400 ms stays missed.** Two regions already have a p99.9 of about 320 ms without any handover.
+
+Steps that double (1, 1, 2 and 4 shards) returned the shards in 2.9 s instead of 6 to 7 s, so all were led after 22.7 s. That still misses 20 s, and the p99.9 was 600 to 980 ms for the next 12 s, against at most 668 ms in earlier runs without a slow sync.
+The host was contended, so that does not prove harm. But a customer notices the delay and not the leader's region, so the steps stay single. The change was `Math.max(stepSize, self.getLeaderCount())` for preferred shards in `ShardRequester`.
+**20 s needs a backlog that ends by 14 s.** It ends after 17 to 18 s, with the region's cores saturated throughout.
+
+## A second failure
+
+In a scaled run the second region failed 37 s after a restart. The returned server then estimated that it needed 117% of its CPU against the other's 46%, and gave away eight shards. Six more handovers followed within 1.3 s.
+Its estimate had started from its peers', but then followed its own samples, which included the compilers. For a minute after it is ready, a server that started under load now counts no sample above its peers' estimate.
+So a machine that really is slower keeps its share for that minute. A loss of cores still shows at once.
+
+| Scaled, one run each | Handovers | Peak call delay, ms |
+|---|---|---|
+| Before, 4,500 calls/s | 14 | 1,100 |
+| After, 6,200 calls/s | 0 | 929 |
+
+`PlacementPolicyTest.keepsShardsOfSecondFailureOnServerThatHasCompiledSinceItsReturn` failed first.
