@@ -37,6 +37,9 @@ final class PreVote {
   /** The voters of a new shard join at different times, and the last may be the preferred one. */
   private static final int NEW_SHARD_RANK = 5;
 
+  /** The terms after the last commit in which a branch is attempted without a random delay. */
+  private static final int MAX_BRANCH_TERM_COUNT = 32;
+
   private final ReplicaState state;
   private final ReplicaLog log;
   private final Map<String, Report> reportsByName = new TreeMap<>();
@@ -60,12 +63,19 @@ final class PreVote {
    * Among four or more voters, two can each collect a quorum of pre-votes before they hear of each
    * other, and split the vote in every term. From the second term without a leader on, a candidate
    * that has lost therefore waits for a random time (section 3.4).
+   *
+   * <p>The two sides of an unrecorded move depose each other without losing an election. So after
+   * many terms without a commit, every replica that awaits a branch waits for a random time.
    */
   private static long drawBackoffMillis(ReplicaState state) {
+    boolean isBranchContested =
+        state.getTerm() > state.log.getCommittedPosition().position().term() + MAX_BRANCH_TERM_COUNT
+            && (state.log.hasUncommittedBranch()
+                || !state.log.getLineage().lossTerms().covers(state.getHardState().lossTerms()));
     boolean hasLostRepeatedly =
         state.server.name.equals(state.getHardState().votedFor())
             && state.getTerm() > state.log.getLastPosition().term() + 1;
-    return hasLostRepeatedly
+    return hasLostRepeatedly || isBranchContested
         ? state.server.random.nextLong(2 * state.options.retryIntervalMillis())
         : 0;
   }

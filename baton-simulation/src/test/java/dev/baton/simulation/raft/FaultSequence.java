@@ -46,7 +46,9 @@ final class FaultSequence {
           FaultSequence::returnDiskAfterFirstCommand,
           FaultSequence::partitionVotersOfUnrecordedMove,
           FaultSequence::acceptLossBesideDeposedLeader,
-          FaultSequence::confirmDiskThatLostAcknowledgement);
+          FaultSequence::confirmDiskThatLostAcknowledgement,
+          FaultSequence::deposeReturnedDiskBeforeItsBranchArrives,
+          FaultSequence::returnUncommittedEntriesDuringOutage);
 
   private final SimulatedCluster cluster;
   private final SimulatedServer leader;
@@ -565,6 +567,74 @@ final class FaultSequence {
     awaitCondition(() -> !cluster.checkers.getFirst().isRecovering());
     restartServer(leader, disk -> disk.installCopies(lostCopy, lostCopy, /* isDetected= */ false));
     awaitVoters();
+  }
+
+  /** The followers receive only the lost log's own branch, which seems to answer their loss. */
+  private void deposeReturnedDiskBeforeItsBranchArrives() {
+    DiskCopy lostCopy = restoreCluster();
+    preventPreVotes();
+    cluster.servers.forEach(SimulatedServer::startProcess);
+    awaitVoters();
+    restartServer(leader, disk -> disk.installCopies(lostCopy, lostCopy, /* isDetected= */ false));
+    awaitVoters();
+    long lastIndex = getStatus(leader).lastPosition().index();
+    dropMessages(
+        leader,
+        (_, body) ->
+            body instanceof Message.Append append
+                && append.entries().stream().anyMatch(entry -> entry.index() > lastIndex));
+    electServer(leader);
+    awaitDelivery();
+    addRepair(cluster.network.isolateServer(leader));
+    electServer(first);
+    awaitDelivery();
+    commitCommands(first);
+  }
+
+  /** A needed voter returns with its marker, and with uncommitted lost entries of a later term. */
+  private void returnUncommittedEntriesDuringOutage() {
+    // The real log accepts no marker that it has not written.
+    if (cluster.shardCount > 1 || cluster.hasLogFiles) {
+      return;
+    }
+    cluster.servers.forEach(server -> server.disk.saveBackup());
+    skipTerms(leader, 10);
+    electServer(leader);
+    commitCommands(leader);
+    DiskCopy lostCopy = first.disk.createCopy();
+    cluster.servers.forEach(SimulatedServer::crashProcess);
+    awaitDelivery();
+    cluster.recordLoss(
+        0,
+        new ShardChecker.Loss(
+            AppliedEntries.EMPTY, /* isReported= */ true, /* needsAcceptance= */ false));
+    cluster.servers.forEach(
+        server -> restartServer(server, disk -> disk.restoreBackup(/* isDetected= */ false)));
+    awaitVoters();
+    electServer(leader);
+    awaitDelivery();
+    commitCommands(leader);
+    if (cluster.checkers.getFirst().isRecovering()) {
+      return;
+    }
+    var stoppedServers =
+        new ArrayList<>(followers.subList(followers.size() / 2 + 1, followers.size()));
+    stoppedServers.add(leader);
+    for (SimulatedServer server : stoppedServers) {
+      server.crashProcess();
+      addRepair(server::startProcess);
+    }
+    restartServer(
+        first,
+        disk -> {
+          disk.installCopies(lostCopy, lostCopy, /* isDetected= */ false);
+          disk.setMarkers(_ -> true);
+        });
+    if (!cluster.scheduler.runUntil(
+        () -> cluster.findLeader(0) != null, 2L * STEP_TIMEOUT_MILLIS)) {
+      throw new InvariantViolation(
+          "MajorityLiveness", "shard=0 has no leader: " + getStatus(first));
+    }
   }
 
   /**

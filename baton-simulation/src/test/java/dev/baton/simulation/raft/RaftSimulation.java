@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 public final class RaftSimulation {
   /** Each has a sequence of faults that few other seeds have. See journal/later-seeds.md. */
   static final ImmutableList<Long> REGRESSION_SEEDS =
-      ImmutableList.of(479_930L, 577_997L, 725_566L, 950_069L);
+      ImmutableList.of(389_008L, 479_930L, 577_997L, 725_566L, 950_069L);
 
   private static final int SAFETY_PHASE_MILLIS = 8_000;
   private static final int LOSS_PHASE_MILLIS = 2_000;
