@@ -65,4 +65,28 @@ Three single runs at 0c0971cd followed each other on one machine. The tasks of `
 The store's threads no longer cost more with sleeping tasks, although smaller payloads explain a part of that. The servers' collector rose from 15 to 34 µs, with more frequent pauses of at most 31 ms.
 `OwnerChangeTest` and `HistoryLoadTest` cover the load of a task before its timer. How many loads came in time was not counted.
 
-**The aged run misses the target of 10%**, by 25% more CPU and a 67% higher p99. Threads that never read the store were about 25 to 40% slower too, so most of that is the [host](partial-archive.md#full-size). It has to be repeated.
+**The aged run misses the target of 10%**, by 25% more CPU and a 67% higher p99. Threads that never read the store were about 25 to 40% slower too, so most of that is the [host](partial-archive.md#full-size). The next section repeats it.
+
+## The repeat
+
+Three consecutive single runs at 3a95092a on one machine, each for the 30 s before its first fault. All passed.
+
+| | New, with the same retentions | A day's IDs | The same, dropped from the page cache every 15 s |
+|---|---|---|---|
+| Steal time | 0 | 0 | **4%** |
+| CPU µs a call | 406 | 392 | 461 |
+| Of those: RocksDB; read threads; prefetch | 10; 16; 1 | 7; 16; 5 | 9; 19; 6 |
+| HTTP, gateway and sessions, which read no store | 111 | 109 | 132 |
+| Call delay p50/p99, ms | 72/148 | 71/143 | 79/168 |
+| Peak call delay after a crash, ms | 1,005 | 1,127 | 1,562 |
+
+**With a day's IDs in the page cache the target is met**, so nothing was changed for it. The third run misses it by 14% in CPU and p99. The store's threads explain 7 of its 55 µs, and the others slowed down alike.
+Both runs that dropped the cache had steal time and the four beside them had none, so the reads probably cost the virtual machine's host. A store that exceeds the page cache is therefore still unmeasured on a quiet host.
+
+## What 80 GiB of disk forbid
+
+- A week's IDs: 49 GB with pending compactions, and a returning server needs a second copy.
+- A day's retained tasks with their histories: 3 TB in each region. Generated tasks have three events each.
+- Full payloads without an expiry during the run: an estimated 65 GB besides the generated stores. `peak-aged` therefore retains tasks for 15 s, and `peak-aged-histories` for an hour with 300-byte payloads.
+
+`peak-aged` had also moved its second fault from 95 to 200 s after the return, and the runs above still had that form. Both scenarios now have 95 s.

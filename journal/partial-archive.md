@@ -46,7 +46,7 @@ That is 86bc872's invariant. These parts are simpler:
 - A restart begins the archive again, and so does an outage that is long enough for a checkpoint. Resuming needs a view that is not newer than the store.
 - While a second region is down, the others retain their log until the archive is complete.
 - A leader without its archive can send its snapshot to a follower that lacks earlier entries. That follower keeps its store until a peer with an archive opens a checkpoint.
-- The copy imports keys, and RocksDB compacts them. Only the import is paced.
+- The copy imports keys, and RocksDB compacts them. At the [measured rate](#the-compactions-of-the-import) a week's archive of 120 GB takes three hours, or longer on a busy server.
 
 ## Pacing
 
@@ -87,4 +87,52 @@ the generated files from the page cache every 15 s, so the steal time may be a r
 The rate of the archive's copy at the peak is unknown. `aged-empty-disk`, `empty-disk`, `replace-server`, `kill-during-snapshot-transfer` and `corrupt-snapshot` passed once each, without a stall.
 
 An independent test erased one server and killed the two others in turn during the copy, twice, and all 284 repeated starts and updates in that time had the right reply.
-On a very slow link it found [an open bug](bugs/T-archive-on-slow-link.md).
+On a very slow link it found [a bug](bugs/T-archive-on-slow-link.md), which is fixed.
+
+## The compactions of the import
+
+Two more full-size runs at 3a95092a [passed](aged-stores.md#the-repeat). The stall of 41 s and the return's stalls did not recur, so the host had probably caused most of them.
+
+| | Quiet host, isolation 200 s after the return | 4% steal time, isolation after 100 s |
+|---|---|---|
+| Last checkpoint; first shard led, s | 40; 36 | 56; 29 |
+| The return's peak call delay, ms; stalls | 585; 0 | 805; 0 |
+| RocksDB's threads on c, of 8 cores: before the isolation; 3 to 20 s after it | **2.14; 1.71** | 1.00; 0.35 |
+| The isolation's peak call delay, ms; stalls | 2,081; 7, within 10 s | 3,133; 3, within 19 s |
+
+No archive was complete in either. RocksDB's threads need about 0.1 cores otherwise. After the isolation c was 96% busy, and handed shards to a survivor that was 92% busy.
+The import kept its limit of one thread, but **the compactions that it caused were not counted**. They also grew with time: 0.86 cores a minute after the return, and 2.14 after three.
+
+One shard's archive of 7.4 million keys was then imported without a network, between random writes like those of apply. The import itself took 3 s of CPU, and its flushes 3 s.
+
+| CPU seconds of the compactions, single runs | 24 shards at once: small flushes, many random keys | Few at once: full write buffers |
+|---|---|---|
+| Files of 64 MiB | 38 | 32 |
+| Files of 4 MiB, times 4 for each level | 30 | |
+| Files of 4 MiB, times 2, and a first level of 128 MiB | 19 | |
+| Files of 2 MiB, times 2 | 21 | |
+| **Files of 2 MiB, times 8** | 19 and 21 | **11** |
+
+A file of 64 MiB held a whole upper level, with the imported range and the random keys together. It overlapped the whole last level, so each flush rewrote all that had been imported: 51 million keys for 7.4.
+**Wrong guess:** that the order of the shards mattered most. By itself it saves a sixth. The factor 8 keeps a week's index at about 100 files for a shard.
+
+| Change | Gain |
+|---|---|
+| The smaller files, and three archives at a time | A third of the compactions, as above. Archives end one after another, and older histories wait for them. |
+| The index's compaction time counts against the limit of the copies | By construction one thread in all, instead of three. Not measured by itself. |
+| A peer's failure sets that limit to its minimum, from which it recovers in 10 s | By reasoning only: a takeover needs the CPU before a measurement shows it. |
+
+**Rejected without a run.** Ingesting finished SST files: apply's random keys lie in every range, so the files would enter at level 0 and be compacted as before. A low priority for all compactions:
+under a long overload they would starve until RocksDB stalls every write.
+
+The following single runs had six shards on 2 cores a region, where the limit of one thread is half of a server and the compilers fill the rest after a restart. All passed.
+
+| Code | Load and store | Return: peak ms; stalls | Isolation: peak ms; stalls | The copy |
+|---|---|---|---|---|
+| Before | 5,200 calls/s, a day's IDs. Only two shards needed a checkpoint. | 718; 0 | 1,496; 2 | No archive within 118 s |
+| One archive at a time | The same, with six checkpoints | 1,405; 0 | 787; 0 | The first after 103 s |
+| **Three, and the minimum at a failure** | The same | 1,323; 0 | 1,235; 0 | None within 208 s, on cores that were 71 to 89% busy |
+| The same | 900 calls/s, six hours' IDs | 407; 0 | 528; 0 | **11 MB/s** with about half a thread, so the round trips limit it |
+| Three | 6,000 calls/s, a new store with two minutes of histories | 837; 0 | 618; 0 | All histories after 53 s. The p99.9 was 0.3 to 0.5 s between the handovers and then. |
+
+These runs are too few and too different to show a gain in delay. The returns' peaks fall on the handovers to a server that still compiles. The price of the pacing is visible: a busy server copied at less than 40% of that rate.
