@@ -1,15 +1,15 @@
 # What the seeds beyond 50,000 found
 
 **Problem.** Only 60,000 seeds had run on the [lineage rule](lineage.md), and seed 50806 failed. The search went on from 30,000, on whichever core was current.
-Fourteen more seeds failed up to 950,000, with a gap of up to 30,000 seeds. The thirteen that were traced all follow a loss of most disks. **No single core has passed a million.**
-A seed's run changes with the core, so these numbers identify the findings, and are no regression tests.
+Fourteen more seeds failed up to 950,000, with a gap of up to 30,000 seeds. The thirteen that were traced all follow a loss of most disks. The last four are [below](#the-last-four-seeds).
+A seed's run changes with the core, so the other numbers identify the findings, and are no regression tests.
 
 ## Defects of the core
 
 | Seed | Check | Sequence | Change |
 |---|---|---|---|
 | 239410 | `SurvivingEntries` | **A given-up majority acknowledged a write although it had reached the current replica.** Its leader had that replica's term, so its claim ended the pre-votes, and its appends were ignored without a reply. | The replica rejects them, which shows its branch. `LineageTest.showsItsBranchToLeaderOfReturnedDisksInTheSameTerm` failed first. |
-| 348479 | `ReadQuorum` | A surviving follower kept the read round of its former leader, and echoed it to the new leader of the same term. | Another leader in the same term gets a new `Follower`. The same server leading that term again is not covered. |
+| 348479 | `ReadQuorum` | A surviving follower kept the read round of its former leader, and echoed it to the new leader of the same term. | Another leader in the same term gets a new `Follower`.  |
 | 373357 | `ReportedLoss` | **A loss was not reported.** The source of a rejoin got a later disk between its answer and the copy, so the saved loss term was too early, and an old branch seemed to answer it. | A copy that ends in a later term than its target repeats the query. |
 | 479854 | `CommittedState` | **A witness applied current entries to a given-up store.** Its log had committed the store's index, in another term, and had not received the branch that shows the conflict. | `Replica.hasCommitted` compares the term too. `LineageTest.refusesStoreOfLostLogBeforeTheBranchHasArrived` failed first. |
 | 353546, 422605 | Liveness | Two leaders started a branch within 50 ms. The later one lost, and its holder never yielded to the earlier, committed one. | Only the branches that a replica knows as committed count on its own side. No proposal follows any other. |
@@ -54,3 +54,17 @@ Options for the first two:
 The fix of 348479 now covers the same server too: a `Follower` belongs to a leader's name and lineage.
 
 `VotingTest.singleVoterElectsItselfAndCommitsAtItsSync` had a log with one voter and an assignment with three, which is an unrecorded move. It now assigns one.
+
+## The million seeds
+
+Each row is one copied build of the core and its simulation.
+
+| Core | Seeds | Result |
+|---|---|---|
+| With the first version of the four fixes | 0 to 69,999 | 67289 failed, see above |
+| With the removed voter as a learner, and three new fault sequences | 0 to 569,999 | 389008 failed `LossRecoveryLiveness` |
+| Final: with the random delay below, and two more sequences | In progress | |
+
+**389008** is a livelock, in one of the new sequences. The old voters elected a leader, and a new voter's commit discarded its branch before it was committed. The new voters could not get the assigned majority.
+Without jitter, that repeated for 1,600 terms. The random delay of a campaign applied only to a replica that had voted for itself in the current term, and each side's next term cleared that.
+A replica that awaits a branch now also waits for a random time, from 32 terms after its last commit on. The seed recovers in term 35.

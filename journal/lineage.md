@@ -157,7 +157,7 @@ The simulation of tasks now runs on the core too, with the server's own `Leaders
 
 ### Seeds
 
-A seed takes about 16 ms on one core, so a million take over an hour on four. **A million seeds have not run.**
+A seed takes about 22 ms on one core. [The million seeds](later-seeds.md#the-million-seeds) ran after the searches below.
 
 | Core | Seeds | Result |
 |---|---|---|
@@ -173,13 +173,11 @@ Two more seeds showed errors of the simulation. In 5299 a paused survivor receiv
 
 ### Mutations
 
-Of 147 mutations, 138 failed a seed. The search covered 2,500 to 3,000 seeds at 442c20a, **before the fix of counterexample 11**, which also changed the seeds' runs.
-† needed a longer search, and ‡ was measured after that fix; both searched only the seeds of a fitting kind. Of the 9 without a seed, 8 are rules of liveness.
-The other, the wait for a lease's extension, passed 600 seeds with tasks.
-It needs a slow leader that is isolated while calls wait in its gateway, which is now a fault of its own. 
-**§ marks the seeds on the core before the fix of 18: 133 of the 134 mutations of safety rules fail one.** The rules of liveness were not run again.
-The exception, that only replicas which have joined count for a majority, passes 8,000 seeds since branches are dated. It now matters only if a wall clock is wrong, which no seed has.
-It stays in the core with its unit test (`LineageTest.answersNoLineageQueryBeforeItHasJoined`), and has left the list of mutations.
+On the final core, **the removal of each of the 139 safety rules fails a seed.** The search tries the regression seeds first, then up to 50,000 others. Of the 19 rules of liveness, 11 fail within 3,000 seeds.
+
+Earlier searches changed the simulation three times. Two rules, that a commit discards conflicting entries and that a follower saves its leader's losses, stopped failing quickly once the core had changed. Each now has a `FaultSequence`.
+The rule that only replicas which have joined count for a majority matters only with a fault that no seed has. It has a unit test (`LineageTest.answersNoLineageQueryBeforeItHasJoined`), and is not in the list.
+The wait for a lease's extension needs a slow leader that is isolated while calls wait in its gateway, which is now a fault of its own.
 
 The first version of that fault seemed to work, but its seed failed without the mutation too: the simulated operator had trusted a delivery deadline while two wall clocks jumped, which [no promise](../docs/promises.md#timers) covers.
 It now waits in those seeds, as it does for a frozen sender.
@@ -187,7 +185,7 @@ It now waits in those seeds, as it does for a frozen sender.
 | Rule without a seed | Why it is no rule of safety |
 |---|---|
 | A pre-vote counts only on a two-way link; a split vote is repeated without a stalled voter; a waiting candidate gives its pre-vote to a later log | They decide when a replica campaigns. The simulation makes replicas campaign at arbitrary times, and only votes elect. |
-| A leader without a quorum steps down | Such a leader commits nothing, confirms no read and renews no lease. |
+| A missed branch ends when its holder rejoins without it | A replica that keeps waiting for the branch only ignores more peers. |
 | A majority saves the commit of a change before it is reported | Without it, a rejoining replica can wait for a voter that has been deleted. It only asks more peers than it needs. |
 | A learner receives only committed entries | A learner is in no quorum. With a longer log it could refuse a vote that is needed later. |
 | An uncommitted removal of this replica is discarded | A replica that keeps it refuses votes and does not campaign. |
@@ -195,160 +193,164 @@ It now waits in those seeds, as it does for a frozen sender.
 
 | Removed rule | Failing seed | Check |
 |---|---|---|
-| Defect: an entry that is only in memory is acknowledged | 0 § | `DurablePromise` |
-| Defect: a replica answers in a term that it has not saved | 1 § | `DurablePromise` |
-| Defect: the new voters alone confirm a read in joint consensus | 59 § | `ReadQuorum` |
-| Defect: a leader removes itself and keeps accepting proposals | 4 § | `LeaderIsVoter` |
-| Election: one vote in each term | 0 § | `MonotonicHardState` |
-| Election: no vote for a log that is behind | 1 § | `LeaderCompleteness` |
-| Election: logs are compared by term before length | 3 § | `LeaderCompleteness` |
-| Election: a vote is synced before it is sent | 0 § | `DurablePromise` |
-| Election: a candidate syncs its own vote before it leads | 0 § | `JoinBeforePromise` |
-| Election: a vote counts only for its own campaign | 1729 § | `ElectionQuorum` |
-| Election: half of the voters, rounded down, are no majority | 0 § | `ElectionQuorum` |
-| Election: a message of an earlier term is rejected | 3 § | `ElectableLogs` |
-| Election: a higher term ends a leadership | 1 § | `ElectionSafety` |
-| Election: forwarded entries only extend a log | 197 § | `IllegalStateException` |
-| Election: a former leader's own entries count for the send lease | 1 § | `ForeignEntryTime` |
-| Election: a candidate saves its vote for itself | 0 § | `DurablePromise` |
-| Election: a refusal is no vote | 0 § | `ElectionQuorum` |
-| Election: a vote survives a restart | 0 § | `MonotonicHardState` |
-| Election: received entries count for the send lease | 0 § | `ForeignEntryTime` |
-| Election: forwarded entries count for the send lease | 1 § | `ForeignEntryTime` |
-| Election: stored entries count for the send lease | 0 § | `ForeignEntryTime` |
+| Defect: an entry that is only in memory is acknowledged | 389008 | `DurablePromise` |
+| Defect: a replica answers in a term that it has not saved | 389008 | `CatchUpLiveness` |
+| Defect: the new voters alone confirm a read in joint consensus | 389008 | `ReadQuorum` |
+| Defect: a leader removes itself and keeps accepting proposals | 950069 | `LeaderIsVoter` |
+| Election: one vote in each term | 389008 | `MonotonicHardState` |
+| Election: no vote for a log that is behind | 479930 | `LeaderCompleteness` |
+| Election: logs are compared by term before length | 3 | `LeaderCompleteness` |
+| Election: a vote is synced before it is sent | 389008 | `DurablePromise` |
+| Election: a candidate syncs its own vote before it leads | 389008 | `DurablePromise` |
+| Election: a vote counts only for its own campaign | 1042 | `ElectionQuorum` |
+| Election: half of the voters, rounded down, are no majority | 389008 | `ElectionQuorum` |
+| Election: a message of an earlier term is rejected | 577997 | `ReadQuorum` |
+| Election: a higher term ends a leadership | 479930 | `ElectionSafety` |
+| Election: forwarded entries only extend a log | 197 | `IllegalStateException` |
+| Election: a former leader's own entries count for the send lease | 389008 | `ForeignEntryTime` |
+| Election: a candidate saves its vote for itself | 389008 | `DurablePromise` |
+| Election: a refusal is no vote | 389008 | `ElectionQuorum` |
+| Election: a vote survives a restart | 389008 | `MonotonicHardState` |
+| Election: received entries count for the send lease | 389008 | `ForeignEntryTime` |
+| Election: forwarded entries count for the send lease | 1 | `ForeignEntryTime` |
+| Election: stored entries count for the send lease | 479930 | `ForeignEntryTime` |
 | Election: a pre-vote counts only on a two-way link (liveness) | **none** |  |
-| Election: a replica with a stalled disk campaigns last (liveness) | 1053 | `MajorityLiveness` |
+| Election: a replica with a stalled disk campaigns last (liveness) | 558 | `MajorityLiveness` |
 | Election: a split vote is repeated without a stalled voter (liveness) | **none** |  |
 | Election: a waiting candidate gives its pre-vote to a later log (liveness) | **none** |  |
-| Election: a leader with a stalled disk steps down (liveness) | 13 | `MajorityLiveness` |
-| Election: a leader without a quorum steps down (liveness) | **none** |  |
-| Election: a restarted follower asks its leader for a probe (liveness) | 690 | `IdleLiveness` |
-| Commit: only an entry of the current term is committed by counting | 90 § | `ElectableLogs` |
-| Commit: votes commit only entries of the previous term | 49 § | `IdleLiveness` |
-| Commit: a refused vote acknowledges no entry | 890 § | `CommitQuorum` |
-| Commit: a repeated vote waits for the sync of the log | 136 § | `DurablePromise` |
-| Commit: a majority holds the entry | 0 § | `CommitQuorum` |
-| Commit: the leader has synced the entry | 0 § | `DurablePromise` |
-| Commit: an acknowledgement of an earlier term does not count | 10 § | `ReadQuorum` |
-| Commit: an append needs a matching previous entry | 1 § | `StateMachineSafety` |
-| Commit: a follower commits only entries that it has compared | 1 § | `StateMachineSafety` |
-| Commit: only a conflict truncates a log | 3 § | `ElectableLogs` |
-| Commit: a conflicting entry is replaced | 1 § | `StateMachineSafety` |
-| Commit: the sync of a replaced entry does not count | 1 § | `DurableDelivery` |
-| Commit: a snapshot keeps a log that holds its last entry | 0 § | `RetainedSuffix` |
-| Commit: only synced entries are reported | 0 § | `DurableDelivery` |
-| Commit: an acknowledgement waits for the sync of its term | 1 § | `DurablePromise` |
-| Commit: half of the voters, rounded down, are no majority | 0 § | `ReadQuorum` |
-| Commit: entries from the disk are compared with the current log | 193 § | `StateMachineSafety` |
-| Commit: a snapshot replaces a log that conflicts with it | 13 § | `StateMachineSafety` |
-| Read: a quorum confirms the leader | 0 § | `ReadQuorum` |
-| Read: the round starts after the request | 0 § | `ReadQuorum` |
-| Read: the leader has committed an entry of its term | 0 § | `LinearizableRead` |
-| Read: a response covers only the reads before its request | 0 § | `LinearizableRead` |
-| Read: a response to an earlier process is ignored | 12 § | `LinearizableRead` |
-| Read: the index covers the commits before the request | 0 § | `LinearizableRead` |
-| Read: only a follower that forms a quorum with the leader is answered without a round | 73 § | `LinearizableRead` |
-| Membership: an election needs a majority of the old voters | 3 § | `ElectionQuorum` |
-| Membership: an election needs a majority of the new voters | 3 § | `ElectionQuorum` |
-| Membership: a commit needs a majority of the old voters | 3 § | `CommitQuorum` |
-| Membership: a commit needs a majority of the new voters | 6 § | `CommitQuorum` |
-| Membership: a change passes through a joint configuration | 3 § | `ElectableLogs` |
-| Membership: the joint entry is committed before the final one is appended | 3 § | `ElectableLogs` |
-| Membership: new voters are announced before the joint entry | 3 § | `AnnouncedVoters` |
-| Membership: a candidate uses its latest configuration, committed or not | 3 § | `ElectionQuorum` |
-| Membership: a truncation reverts the configuration | 507 § | `AnnouncedVoters` |
-| Membership: a deposed leader reports no cancellation | 11588 § | `CurrentAssignment` |
-| Membership: a replica answers a candidate that its log does not name (liveness) | 340 | `MajorityLiveness` |
-| Membership: the announcement is committed before the joint entry is appended | 3 § | `AnnouncedVoters` |
-| Membership: a change is reported only after its commit | 3 § | `CurrentAssignment` |
-| Membership: a leader commits an entry of its term before it reports a change | 10 § | `CurrentAssignment` |
-| Membership: a snapshot holds the configuration at its own index | 10 § | `LeaderCompleteness` |
+| Election: a leader with a stalled disk steps down (liveness) | 12 | `MajorityLiveness` |
+| Election: a leader without a quorum steps down (liveness) | 91 | `MajorityLiveness` |
+| Election: a restarted follower asks its leader for a probe (liveness) | 121 | `IdleLiveness` |
+| Commit: only an entry of the current term is committed by counting | 389008 | `NullPointerException` |
+| Commit: votes commit only entries of the previous term | 90 | `ElectableLogs` |
+| Commit: a refused vote acknowledges no entry | 26 | `CommitQuorum` |
+| Commit: a repeated vote waits for the sync of the log | 136 | `DurablePromise` |
+| Commit: a majority holds the entry | 389008 | `CommitQuorum` |
+| Commit: the leader has synced the entry | 479930 | `DurablePromise` |
+| Commit: an acknowledgement of an earlier term does not count | 577997 | `ReadQuorum` |
+| Commit: an append needs a matching previous entry | 1 | `StateMachineSafety` |
+| Commit: a follower commits only entries that it has compared | 479930 | `StateMachineSafety` |
+| Commit: only a conflict truncates a log | 725566 | `ElectableLogs` |
+| Commit: a conflicting entry is replaced | 479930 | `StateMachineSafety` |
+| Commit: the sync of a replaced entry does not count | 389008 | `DurableDelivery` |
+| Commit: a snapshot keeps a log that holds its last entry | 0 | `RetainedSuffix` |
+| Commit: only synced entries are reported | 389008 | `DurableDelivery` |
+| Commit: an acknowledgement waits for the sync of its term | 389008 | `DurablePromise` |
+| Commit: half of the voters, rounded down, are no majority | 389008 | `CommitQuorum` |
+| Commit: entries from the disk are compared with the current log | 193 | `StateMachineSafety` |
+| Commit: a snapshot replaces a log that conflicts with it | 13 | `StateMachineSafety` |
+| Read: a quorum confirms the leader | 389008 | `ReadQuorum` |
+| Read: the round starts after the request | 389008 | `ReadQuorum` |
+| Read: the leader has committed an entry of its term | 389008 | `LinearizableRead` |
+| Read: a response covers only the reads before its request | 389008 | `ReadQuorum` |
+| Read: a response to an earlier process is ignored | 389008 | `LinearizableRead` |
+| Read: the index covers the commits before the request | 389008 | `LinearizableRead` |
+| Read: only a follower that forms a quorum with the leader is answered without a round | 73 | `LinearizableRead` |
+| Membership: an election needs a majority of the old voters | 389008 | `ElectionQuorum` |
+| Membership: an election needs a majority of the new voters | 389008 | `ElectionQuorum` |
+| Membership: a commit needs a majority of the old voters | 389008 | `ReadQuorum` |
+| Membership: a commit needs a majority of the new voters | 389008 | `CommitQuorum` |
+| Membership: a change passes through a joint configuration | 479930 | `ElectableLogs` |
+| Membership: the joint entry is committed before the final one is appended | 479930 | `ElectableLogs` |
+| Membership: new voters are announced before the joint entry | 389008 | `AnnouncedVoters` |
+| Membership: a candidate uses its latest configuration, committed or not | 479930 | `ElectionQuorum` |
+| Membership: a truncation reverts the configuration | 507 | `AnnouncedVoters` |
+| Membership: a deposed leader reports no cancellation | 11588 | `CurrentAssignment` |
+| Membership: a replica answers a candidate that its log does not name (liveness) | 140 | `MajorityLiveness` |
+| Membership: the announcement is committed before the joint entry is appended | 389008 | `AnnouncedVoters` |
+| Membership: a change is reported only after its commit | 389008 | `CurrentAssignment` |
+| Membership: a leader commits an entry of its term before it reports a change | 479930 | `CurrentAssignment` |
+| Membership: a snapshot holds the configuration at its own index | 389008 | `LeaderCompleteness` |
 | Membership: a majority saves the commit of a change before it is reported (liveness) | **none** |  |
 | Membership: a learner receives only committed entries (liveness) | **none** |  |
-| Rejoin: a disk without a marker is not trusted | 0 § | `JoinBeforePromise` |
-| Rejoin: every other voter answers | 0 § | `CompleteQuery` |
-| Rejoin: an answer carries the current nonce | 2 § | `CompleteQuery` |
-| Rejoin: the target is not before the membership record | 3 § | `StateMachineSafety` |
-| Rejoin: only a prefix of the target supplies the commit index | 132 § | `StateMachineSafety` |
-| Rejoin: the target is copied | 44 § | `LossRecoveryLiveness` |
-| Rejoin: the highest term is adopted | 51 § | `ReportedLoss` |
-| Rejoin: no vote is given in the adopted term | 10 § | `RestoredPromise` |
-| Rejoin: no vote is given before the join | 0 § | `JoinBeforePromise` |
-| Rejoin: an answer includes unsynced entries | 445 § | `RestoredPromise` |
-| Rejoin: the voters of uncommitted configurations answer too | 6 § | `CompleteQuery` |
-| Rejoin: the peers, and not the local disk, say who the voters are | 29 § | `IdleLiveness` |
-| Rejoin: the membership record counts as committed | 7 § | `ElectableLogs` |
-| Rejoin: a replica that is no voter hears from a quorum that has joined | 155 § | `CompleteQuery` |
-| Rejoin: a copied log is checked against the previous entry | 4 § | `StateMachineSafety` |
+| Rejoin: a disk without a marker is not trusted | 389008 | `JoinBeforePromise` |
+| Rejoin: every other voter answers | 389008 | `CompleteQuery` |
+| Rejoin: an answer carries the current nonce | 2 | `CompleteQuery` |
+| Rejoin: the target is not before the membership record | 950069 | `LossRecoveryLiveness` |
+| Rejoin: only a prefix of the target supplies the commit index | 132 | `StateMachineSafety` |
+| Rejoin: the target is copied | 479930 | `LossRecoveryLiveness` |
+| Rejoin: the highest term is adopted | 53 | `ElectionSafety` |
+| Rejoin: no vote is given in the adopted term | 14 | `RestoredPromise` |
+| Rejoin: no vote is given before the join | 389008 | `JoinBeforePromise` |
+| Rejoin: an answer includes unsynced entries | 591 | `RestoredPromise` |
+| Rejoin: the voters of uncommitted configurations answer too | 6 | `CompleteQuery` |
+| Rejoin: the peers, and not the local disk, say who the voters are | 29 | `CompleteQuery` |
+| Rejoin: the membership record counts as committed | 950069 | `LossRecoveryLiveness` |
+| Rejoin: a replica that is no voter hears from a quorum that has joined | 389008 | `StateMachineSafety` |
+| Rejoin: a copied log is checked against the previous entry | 4 | `StateMachineSafety` |
 | Rejoin: an uncommitted removal of this replica is discarded (liveness) | **none** |  |
-| Rejoin: announced voters answer too | 100 § | `CompleteQuery` |
-| Rejoin: an announced voter waits for every answer | 6 § | `CompleteQuery` |
-| Rejoin: no entry is acknowledged before the join | 0 § | `JoinBeforePromise` |
-| Rejoin: the source of a copy holds the target | 8 § | `CopiedPrefix` |
-| Rejoin: copied entries answer the current request | 258 § | `IllegalStateException` |
-| Lineage: the first leader after a loss starts a branch | 10 § | `IllegalStateException` |
-| Lineage: the first leader of a shard starts a branch | 508 § | `CommittedState` |
-| Lineage: the ID of a branch is random | 10 § | `LogMatching` |
-| Lineage: a branch records the terms that it inherits | 53 § | `LossRecoveryLiveness` |
-| Lineage: a branch excludes the later entries of its parent | 10 § | `IllegalStateException` |
-| Lineage: a lineage excludes the entries of other branches | 15 § | `LeaderCompleteness` |
-| Lineage: proposals wait for the commit of the branch | 4 § | `KnownBranch` |
-| Lineage: a proposal shows that its branch is committed | 939 § | `KnownBranch` |
-| Lineage: the messages of a conflicting peer are ignored | 11 § | `ElectableLogs` |
-| Lineage: conflicting answers give no target | 61 § | `LossRecoveryLiveness` |
-| Lineage: a log that conflicts with a commit is no target | 331 § | `IllegalStateException` |
-| Lineage: a rejoin discards the entries that its target excludes | 15 § | `LogMatching` |
-| Lineage: the source of a copy has the target's lineage | 202 § | `CopiedPrefix` |
-| Lineage: a follower discards the entries that its leader excludes | 330 § | `CommittedState` |
-| Lineage: a leader that excludes a committed entry is ignored | 394 § | `IllegalStateException` |
-| Lineage: no vote for a candidate that excludes a committed entry | 331 § | `VotedLineage` |
-| Lineage: a vote acknowledges no excluded entry | 458 § | `LogMatching` |
-| Lineage: forwarded entries have the same lineage | 587 § | `LogMatching` |
-| Lineage: a copy yields only to a majority | 11 § | `RetainedCopy` |
-| Lineage: a copy yields only to replicas that have joined | **none** |  |
-| Lineage: a copy does not yield to the log from which it has branched | 53 § | `SurvivingEntries` |
-| Lineage: a copy does not yield to an earlier branch that it lacks | 61 § | `SurvivingEntries` |
-| Lineage: a replica with a marker waits for the other voters | 53 § | `SurvivingEntries` |
-| Lineage: only an active peer shortens the wait for a silent voter | 117 § | `SurvivingEntries` |
-| Lineage: a replica that has missed a branch ignores the peers that lack it too | 435 § | `SurvivingEntries` |
-| Lineage: a missed branch is remembered while its holder is silent | 47 § | `SurvivingEntries` |
-| Lineage: a missed branch ends when its holder rejoins without it (liveness) | Not run |  |
-| Lineage: a copy that conflicts with a majority is set aside (liveness) | 10 | `MoveLiveness` |
-| Lineage: a commit discards the entries that conflict with it | 75 § | `IdleLiveness` |
-| Lineage: a lost assignment is ignored (liveness) | 46 | `LossRecoveryLiveness` |
+| Rejoin: announced voters answer too | 100 | `CompleteQuery` |
+| Rejoin: an announced voter waits for every answer | 6 | `CompleteQuery` |
+| Rejoin: no entry is acknowledged before the join | 389008 | `JoinBeforePromise` |
+| Rejoin: the source of a copy holds the target | 84 | `CopiedPrefix` |
+| Rejoin: copied entries answer the current request | 258 | `IllegalStateException` |
+| Lineage: the first leader after a loss starts a branch | 389008 | `LeaderCompleteness` |
+| Lineage: the first leader of a shard starts a branch | 1843 | `LossRecoveryLiveness` |
+| Lineage: the ID of a branch is random | 479930 | `CommittedSnapshot` |
+| Lineage: a branch records the terms that it inherits | 314 | `IdleLiveness` |
+| Lineage: a branch excludes the later entries of its parent | 11 | `LogMatching` |
+| Lineage: a lineage excludes the entries of other branches | 479930 | `CommittedSnapshot` |
+| Lineage: proposals wait for the commit of the branch | 389008 | `KnownBranch` |
+| Lineage: a proposal shows that its branch is committed | 123 | `KnownBranch` |
+| Lineage: the messages of a conflicting peer are ignored | 15 | `DurablePromise` |
+| Lineage: conflicting answers give no target | 479930 | `DiskLiveness` |
+| Lineage: a log that conflicts with a commit is no target | 331 | `IllegalStateException` |
+| Lineage: a rejoin discards the entries that its target excludes | 15 | `LogMatching` |
+| Lineage: the source of a copy has the target's lineage | 202 | `CopiedPrefix` |
+| Lineage: a follower discards the entries that its leader excludes | 330 | `CommittedState` |
+| Lineage: a leader that excludes a committed entry is ignored | 14257 | `IllegalStateException` |
+| Lineage: no vote for a candidate that excludes a committed entry | 331 | `VotedLineage` |
+| Lineage: a vote acknowledges no excluded entry | 458 | `LogMatching` |
+| Lineage: forwarded entries have the same lineage | 587 | `LogMatching` |
+| Lineage: a copy yields only to a majority | 479930 | `RetainedCopy` |
+| Lineage: a copy does not yield to the log from which it has branched | 725566 | `SurvivingEntries` |
+| Lineage: a copy does not yield to an earlier branch that it lacks | 725566 | `SurvivingEntries` |
+| Lineage: a replica with a marker waits for the other voters | 18 | `SurvivingEntries` |
+| Lineage: only an active peer shortens the wait for a silent voter | 53 | `SurvivingEntries` |
+| Lineage: a replica that has missed a branch ignores the peers that lack it too | 53 | `SurvivingEntries` |
+| Lineage: a missed branch is remembered while its holder is silent | 47 | `SurvivingEntries` |
+| Lineage: a missed branch ends when its holder rejoins without it (liveness) | **none** |  |
+| Lineage: a copy that conflicts with a majority is set aside (liveness) | 479930 | `MoveLiveness` |
+| Lineage: a commit discards the entries that conflict with it | 212 | `MajorityLiveness` |
+| Lineage: a lost assignment is ignored (liveness) | 950069 | `LossRecoveryLiveness` |
 | Lineage: the conflict of an unassigned peer blocks no rejoin (liveness) | 317 | `LossRecoveryLiveness` |
-| Loss: the loss of a majority of logs waits for an operator | 3 § | `MarkerLiveness` |
-| Loss: empty logs are no new shard | 49 § | `AcceptedLoss` |
-| Loss: an acceptance is saved | 47 § | `ReportedLoss` |
-| Loss: the rejoin of a majority is a possible loss | 47 § | `ReportedLoss` |
-| Loss: a disk that returns before the branch is a possible loss | 74 § | `ReportedLoss` |
-| Loss: a possible loss covers the leader's whole log | 1485 § | `ReportedLoss` |
-| Loss: a rejoin copies the losses of the answers | 1277 § | `ReportedLoss` |
-| Loss: a follower saves the losses of its leader | 27820 § | `ReportedLoss` |
-| Loss: votes carry the losses | 47 § | `ReportedLoss` |
-| Loss: a loss ends the current term | 48 § | `ReportedLoss` |
-| Loss: a confirmed disk causes a branch | 52 § | `LeaderCompleteness` |
-| Loss: a voter that no log names is asked too | 59 § | `ReportedLoss` |
-| Loss: one voter repeats a lost assignment (liveness) | 179 | `LossRecoveryLiveness` |
-| Loss: a lost assignment is repeated (liveness) | 46 | `LossRecoveryLiveness` |
-| Store: a store that conflicts with its log is set aside | 14 § | `OrderedDelivery` |
-| Store: a store that is ahead of its log becomes the snapshot | 10 § | `OrderedDelivery` |
-| Store: the entries of a store count as committed | 53 § | `CommittedState` |
-| Store: a store is compared by its lineage, and not only by its term | 14 § | `OrderedDelivery` |
+| Loss: the loss of a majority of logs waits for an operator | 3 | `MarkerLiveness` |
+| Loss: empty logs are no new shard | 61 | `AcceptedLoss` |
+| Loss: an acceptance is saved | 47 | `ReportedLoss` |
+| Loss: the rejoin of a majority is a possible loss | 53 | `IllegalStateException` |
+| Loss: a disk that returns before the branch is a possible loss | 10 | `IllegalStateException` |
+| Loss: a possible loss covers the leader's whole log | 389008 | `ReportedLoss` |
+| Loss: a rejoin copies the losses of the answers | 2031 | `IllegalStateException` |
+| Loss: a follower saves the losses of its leader | 83 | `ReportedLoss` |
+| Loss: the assigned voters elect the leader of a branch | 528 | `ElectionSafety` |
+| Loss: the assigned voters follow the leader of a branch before its commit | 389008 | `LeaderCompleteness` |
+| Loss: a follower deposes a leader that has no branch for a loss | 950069 | `MoveLiveness` |
+| Loss: an accepted loss covers the leader's whole log | 1297 | `ReportedLoss` |
+| Loss: a confirmed disk elects no log that lacks a known commit | 18 | `SurvivingEntries` |
+| Loss: votes carry the losses | 510 | `IllegalStateException` |
+| Loss: a loss ends the current term | 371 | `MoveLiveness` |
+| Loss: a confirmed disk causes a branch | 479930 | `LeaderCompleteness` |
+| Loss: a voter that no log names is asked too | 588 | `SurvivingEntries` |
+| Loss: one voter repeats a lost assignment (liveness) | 44 | `DiskLiveness` |
+| Loss: a lost assignment is repeated (liveness) | 950069 | `LossRecoveryLiveness` |
+| Store: a store that conflicts with its log is set aside | 14 | `OrderedDelivery` |
+| Store: a store that is ahead of its log becomes the snapshot | 389008 | `IllegalArgumentException` |
+| Store: the entries of a store count as committed | 119 | `CommittedState` |
+| Store: a store is compared by its lineage, and not only by its term | 14 | `OrderedDelivery` |
 | Witness: a witness sends no snapshot (liveness) | **none** |  |
-| Log: a write is synced before it is reported | 26 § | `LogRecovery` |
-| Log: a record with a wrong checksum ends the log | 126 § | `UncheckedIOException` |
-| Log: a log that lacks the marker's position has lost records | 26 § | `LogRecovery` |
-| Log: each segment repeats the term, the vote and the snapshot | 43 § | `LogRecovery` |
-| Log: a removed replica has to rejoin | 103 § | `ElectableLogs` |
-| Log: a log that does not cover its bounds has lost records | 817 § | `LogRecovery` |
-| Log: a repair that discards an entry counts as a loss | 26 § | `LogRecovery` |
-| Log: the term before the first entry is kept (liveness) | 120 | `LogRecovery` |
-| Tasks: a send needs a valid lease | 24 § | `FENCING` |
-| Tasks: a new leader waits for the earlier leases | 278 § | `FENCING` |
-| Tasks: a lease counts from the proposal | 573 § | `FENCING` |
-| Tasks: a new leader waits for the lease's extension | 292 § | `FENCING` |
-| Tasks: a transfer revokes the unsent permits | 0 § | `FENCING` |
+| Log: a write is synced before it is reported | 389008 | `LogRecovery` |
+| Log: a record with a wrong checksum ends the log | 389008 | `NegativeArraySizeException` |
+| Log: a log that lacks the marker's position has lost records | 26 | `LogRecovery` |
+| Log: each segment repeats the term, the vote and the snapshot | 43 | `LogRecovery` |
+| Log: a removed replica has to rejoin | 103 | `ElectableLogs` |
+| Log: a log that does not cover its bounds has lost records | 817 | `LogRecovery` |
+| Log: a repair that discards an entry counts as a loss | 667 | `LogRecovery` |
+| Log: the term before the first entry is kept (liveness) | 91 | `LogRecovery` |
+| Tasks: a send needs a valid lease | 0 | `FENCING` |
+| Tasks: a new leader waits for the earlier leases | 19 | `FENCING` |
+| Tasks: a lease counts from the proposal | 215 | `FENCING` |
+| Tasks: a new leader waits for the lease's extension | 14 | `FENCING` |
+| Tasks: a transfer revokes the unsent permits | 0 | `FENCING` |
 
 ## Independent review of dated branches
 
