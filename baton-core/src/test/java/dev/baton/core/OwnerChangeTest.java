@@ -9,6 +9,7 @@ import dev.baton.protocol.Checkpoint;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Messages;
 import dev.baton.protocol.TaskNotification;
+import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -142,6 +143,28 @@ class OwnerChangeTest extends ShardFixture {
     worker.queueingDelayMillis = 300;
     runFor(Duration.ofSeconds(3));
     assertThat(shard.isOwner(secondWorker)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("T-pausing-worker")
+  void returnsNoGroupToAWorkerThatKeepsPausing() {
+    startTasks(200);
+    shard.setWorkers(List.of(worker, secondWorker));
+    runFor(Duration.ofSeconds(10));
+    shard.setWorkers(List.of(secondWorker));
+    settle();
+
+    var pausingWorker = new RecordingWorker("worker", "a", 1);
+    shard.setWorkers(List.of(secondWorker, pausingWorker));
+    for (int millis = 0; millis < 10_000; millis += 100) {
+      pausingWorker.pingDelayMillis = millis % 800;
+      runFor(Duration.ofMillis(100));
+    }
+    assertThat(listTasksOf("worker")).isEmpty();
+
+    pausingWorker.pingDelayMillis = 0;
+    runFor(Duration.ofSeconds(3));
+    assertThat(listTasksOf("worker")).isNotEmpty();
   }
 
   @Test
