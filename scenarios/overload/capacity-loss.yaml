@@ -8,4 +8,7 @@ cluster: {retention: 4m}
 workload: {status_reads_per_second: 100}
 faults:
   - {at: 5s, duration: 140s, target: all, inject: {kind: duty_cycle, processes: both, run: 20ms, stop: 40ms}}
-expect: {overload: null, max_heal_takeover: 20s}
+expect:
+  max_heal_takeover: 10s
+  # 90% of a third of the 6,000 calls/s that steps.yaml reaches.
+  overload: {min_calls_per_second: 1800, max_call_delay_p99: 10s}
