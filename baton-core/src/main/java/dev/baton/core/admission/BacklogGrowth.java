@@ -10,9 +10,10 @@ import dev.baton.protocol.ServerLoad;
  * request, a backlog loses nothing if a burst slows it briefly.
  */
 final class BacklogGrowth {
-  private static final double TARGET_DELAY_MILLIS = 50;
-  private static final double MIN_GAIN = 0.25;
-  private static final double GAIN_PER_SPARE_CPU = 1;
+  private static final double TARGET_DELAY_MILLIS = 30;
+  private static final double MIN_GAIN = 0.125;
+  private static final double SHRINK_GAIN = 0.15;
+  private static final double GAIN_PER_SPARE_CPU = 0.5;
   private static final double MIN_CPU_RATIO = 0.01;
 
   /** A server that is slow for another reason must not stop the backlogs of the others. */
@@ -33,7 +34,7 @@ final class BacklogGrowth {
     if (headroom <= 0) {
       // The mean outlasts a queue by a second, so it would go on shrinking the rate.
       double excess = load.getShardThreads().getStandingMillis() / TARGET_DELAY_MILLIS - 1;
-      return Math.clamp(1 - excess * MIN_GAIN, MIN_FACTOR, 1);
+      return Math.clamp(1 - excess * SHRINK_GAIN, MIN_FACTOR, 1);
     }
     double cpuRatio = ClusterDelay.computeCpuRatio(load);
     double spareCpuMultiple = 1 / Math.max(cpuRatio, MIN_CPU_RATIO) - 1;
