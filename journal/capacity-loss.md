@@ -13,11 +13,13 @@ After a region's loss at 100,000 calls/s, and on contended hosts, clusters staye
 | All shards of all replicas saved their state in the same instant | Every 20 s, 300 to 1,050 calls/s for 2 s instead of 2,300. Snapshots come first only with the main job's payloads. | Intervals of 20 to 30 s, by shard |
 | A timer that was once 3 s late waited in a backlog whose rate fell to 10 a second | 34 of the 44 violations of P6 on 12 machines were sleeps. `BacklogPacingTest` fired 981 of 1,400 due timers. | The backlog gets at least the usual rate of timers |
 
+The first change reverses the designed order, in which reads yield before starts. It still holds for the HTTP threads, memory and links, and for every surge.
+
 A sale that had lasted for a minute was also a usual rate, so two regions accepted 99% of its starts at a median call delay of 600 ms. On saturated cores, starts beyond 1.2 times the rate of ends are now a surge.
 
 ## The model
 
-`ClusterModel`, with the capacity reduced for 140 s. Cells are the calls, starts and reads of the last 120 s as multiples of the base load's, and the queue's median delay.
+`ClusterModel`, with the capacity reduced for 140 s. It now also reports a standing delay of the shard threads, four fifths of the queue's, in both columns. Cells are the calls, starts and reads of the last 120 s as multiples of the base load's, and the queue's median delay.
 
 | Capacity; cost of a refusal in calls | Before | After |
 |---|---|---|
@@ -33,3 +35,16 @@ A sale that had lasted for a minute was also a usual rate, so two regions accept
 Once starts have stopped, the excess of running tasks waits in the shard threads' queues, and clients' requests time out behind it. The commit "Stop starts before reads under a lasting overload" moves that wait to the timers, oldest first, down to 40% of their rate.
 In one run each of a 75 s fault, the shard thread's delay fell from 300-1,100 ms to 200-800 ms, and calls rose from 2,069 to 2,138 a second, which is within the variation. Requests still timed out, and the peak call delay doubled, from 5.9 to 12.2 s (20.5 s with two HTTP threads),
 because sleeps then bear the delay of all steps.
+
+## Changed tests and expectations
+
+An independent reading checked these.
+
+| Before | Now | Judgement |
+|---|---|---|
+| `AllowanceTest.shrinksTheLowerClassFirstAtEveryDelay` put reads first | It puts them between starts and signals, and `shrinksReadsFirstAtEveryDelayOfHttpThreads` keeps the old order | Follows the policy. Reads and backlogs are no longer ordered. |
+| `AdmissionControllerTest.limitsReadsForDelayedCommitsOnlyWithoutSpareCpu`, at 500 ms | At 1,500 ms | Follows the policy |
+| `BacklogPacingTest.drainsLateTimersAtHalfTheUsualRateWhileTheServerStaysAtItsTarget` | `drainsLateTimersAtTheUsualRateUnderAnyPressure` | Stricter |
+| `overload_refused` in `reads-after-region-loss` and `signal-flood` | `overload.surge_refused` | Weaker as a condition, because any request's 429 meets it, but the right one. Their surges have no recorded write, so the old one held only if starts were displaced. |
+
+`sale-and-region-loss` keeps `overload_refused`: the system was wrong to refuse only reads there. `capacity-loss` has gained limits for the call rate and the recovery, without which it passed before these changes too.
