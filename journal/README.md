@@ -52,6 +52,7 @@ Each file here records one design decision: the problem, every option with its n
 ## Overload and slow servers
 
 - [One admission controller](admission-control.md)
+- [Running tasks that exceed the capacity](capacity-loss.md)
 - [Pacing backlogs](backlog-pacing.md)
 - [Measuring a server's load](load-measurement.md)
 - [Placing leaders by capacity](placement.md)

@@ -57,6 +57,9 @@ The pacer can therefore no longer protect a cluster whose running tasks alone ex
 
 A later run overshot to 21,700 calls/s, at a p99 of 1.48 s. With half the gain from spare CPU, the [mean delay](admission-control.md#the-mean-delay-of-the-busiest-leader) and [no handover](placement.md#a-busy-cluster), the p99 was 672 ms, and the drain took 35 s instead of 29 s.
 
+That result did not last: two later runs had a p99 of 1.00 and 1.03 s. In the second, the drain oscillated between 11,000 and 23,000 calls/s with a period of 4 s, and each peak queued 100 to 250 ms in the shard threads.
+With both gains halved and growth stopping at 30 ms, the rate rose steadily from 10,000 to 16,700 calls/s, the p99 was 495 ms, and the drain took 33 s instead of 28.
+
 ## Other backlogs
 
 Single runs at the same load. Only the unpaced restart had the usual status reads.
