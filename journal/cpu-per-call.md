@@ -2,7 +2,7 @@
 
 ## Problem
 
-A call cost 393 µs over three regions, against a target of 250 and a floor of 150. The main job should also pass on 4 cores a region. **Both are missed.**
+A call cost 393 µs over three regions, against a target of 250 and a floor of 150. The main job should also pass on 4 cores a region without a stall. **Both are missed.** [What stands in the way](#what-stands-in-the-way) is the summary.
 
 ## Method
 
@@ -33,7 +33,8 @@ The same code is about twice as fast in a loop: compressing a call's bytes takes
 | Change, each by itself | Gain | Verdict |
 |---|---|---|
 | [Threads at fixed phases of the tick](tick-phases.md) | About 20 µs at a quarter of the peak, and an estimated 12 at the peak | Kept |
-| [One deoptimization for each method](deoptimization.md#limits-of-1) | A tenth of a server, and up to a fifth of a worker | See there |
+| [One deoptimization for each method](deoptimization.md#limits-of-1) | A tenth of a server at a quarter of the peak, and nothing at the peak | Rejected |
+| [Longer intervals](tick-phases.md#longer-intervals-that-follow-the-load), on 4 cores a region | 27 µs for 14 ms of median call delay, or 7 µs on saturated cores | Rejected |
 | A count of answered exchanges instead of a stream over them | 0.9 µs in the profile | Kept |
 | The serializer of instants applies to properties. Jackson had replaced it. | 0.3 µs in the profile | Kept |
 | Netty without bounds checks and leak detection, with its pooled allocator; Vert.x without context timings | None: 126.6 against 129.5 µs for a server, where regions differ by as much | Rejected |
@@ -69,12 +70,42 @@ The last run had shard 95, worker 51, HTTP 45, Raft 42, store 40, gateway 36, co
 
 ## On half the cores
 
-This did not run at full size. One run had half of the peak on 2 cores a region, with heaps to match. That overstates the costs that do not follow the load, and the harness's own 2 cores lagged 10 to 18% of the time.
+One run had the full load of `main-job` on 4 cores a region, on a quiet host, with a crash and without a return. It was an experiment: it had trap limits of 1, and [doubled intervals](tick-phases.md#longer-intervals-that-follow-the-load) for half of the time.
+It passed without a refusal. The rows for 8 cores are from the run before it on the same host, with the same trap limits.
 
-| Phase | Calls/s | µs a call | Cores busy | Call delay p50/p99 ms | Stalls |
+| Cores a region | Regions | Calls/s | µs a call | Cores busy | Call delay p50/p99 ms |
 |---|---|---|---|---|---|
-| Three regions | 15,105 | 330 | 80% | 121/537 | None |
-| After a region's crash | About 12,600 | About 310 | 97% in the takeover | 455/2,202 for the whole run | 13, until the end. 38,658 requests were refused. |
+| 8 | Three | 29,898 | 398 | 44% | 72/151 |
+| 4 | Three | 29,759 | 302 | 73% | 90/247 |
+| 8 | Two | 30,273 | 372 | Not recorded | 99/380 |
+| 4 | Two | 29,891 | 252 | 94%, by its CPU time | 188/742 |
 
-**Three regions carry the load, and two do not.** Two regions of 4 cores have 266 µs for a call, with no room for a takeover. Busier threads are cheaper by themselves: the shard threads took 79 µs instead of about 100.
-With two collector threads, the workers' pauses had a median of 171 ms, and 224 after the crash.
+| Three regions, usual intervals, µs a call | Shard | Worker | HTTP | Raft | Store | Gateway | Sessions | Collectors: server; worker |
+|---|---|---|---|---|---|---|---|---|
+| 8 cores | 106 | 60 | 56 | 45 | 44 | 40 | 12 | 15; 11 |
+| 4 cores | 80 | 50 | 45 | 33 | 38 | 32 | 10 | 9; 11 |
+
+**Two regions carried the load, but the crash stalled tasks for 8.6 s,** with a peak call delay of 4.3 s and up to 3,969 overdue tasks.
+
+**The shipped build has no such result.** Its one run of `--set cluster.cores_per_region=4` failed on a full disk: the run before it had timed out on a contended host, and had left its files.
+It had the cores 83% busy on three regions and 97% on two, with worker pauses of up to 682 ms. So the shipped build may not even carry the load on two regions of a slow host.
+
+An earlier run with half of the peak on 2 cores a region had predicted worse: 330 µs on three regions, and on two only 12,600 of 15,000 calls/s at 310 µs, with stalls until the end. It overstated the costs that do not follow the load.
+
+## What stands in the way
+
+**Of 250 µs.** The same code needs a fifth less CPU time on 4 cores than on 8, in every group of threads, and a third less on two saturated regions, where it reaches 252.
+So much of the cost on 8 cores is that of short bursts on cores that are idle half of the time, and not of instructions. The virtual machines have no hardware counters, so cold caches are an inference, from this and from the loops above.
+
+| Way to 250 | Measurement | Obstacle |
+|---|---|---|
+| Less work | In a new profile with trap limits of 1, the largest function has 3% (`itable stub`), and none of Baton's has 1%. Code that is not fully compiled has 5%. | All known deletions together leave about 320 µs. |
+| Larger batches | 27 µs for 14 ms | The p99 of 148 ms is at its target of 150. |
+| JIT options | 398 against 399 µs | No gain |
+| Fewer threads | Part of the fifth, because thread counts follow the cores. Half the HTTP loops [gained nothing](network-cost.md#options-of-a-whole-process), and one peer loop 5 µs. Shard threads were not measured alone. | A returning server's shard threads need 2.4 cores. |
+| Confining a server to fewer cores while it has little load | Up to that fifth; not built | It would lower the figure and add no capacity, and a takeover needs all cores within 100 ms. |
+
+**Of 4 cores without a stall.** Two regions have 0.5 of their 8 cores to spare. On 8 cores a region, the first two seconds of a takeover keep 15 of the 16 surviving cores busy, of which the usual load needs 11.
+The workers' collector takes 30 to 36 µs on two regions, and pauses them for a median of 159 ms about every 1.7 s. Refusing status reads during the takeover would free an estimated 1.5 cores, and was not tried.
+
+**Of 1.3 bytes written for a payload byte.** It is 1.63 to 1.66. The uncompressed history files alone are 1.1, and [each way to shrink them](log-compression.md#options) adds 15 to 18 µs a call, or needs a new store.

@@ -88,3 +88,19 @@ showed that the main thread opened 80 JARs to find picocli, and that the TLS thr
 | The P-256 table on its own thread | 0.44 | 1.14 |
 
 In a noisier run with a base of 0.50 to 0.55 s, an AOT cache of this one command took 0.37 s. It needs a training run with a cluster, and was not built. No bytecode verification, a class path of only the needed JARs, and TLS 1.3 alone were within the noise.
+
+## Backups and schedules
+
+The benchmark had no group for backups. The new one showed that the launcher ran them like any short client command, without the optimizing compiler, which alone uses the processor's AES and SHA instructions.
+`baton schedule` had the opposite fault: it was missing from the list of client commands, so it started with a server's JVM options and without a class archive. Single runs on 8 cores:
+
+| Seconds | Before | After |
+|---|---|---|
+| A whole backup of 617 MiB, without a rate limit | 12 | 5.7 |
+| `verify-backup`; `restore` of one server | 4.7; 4.4 | 2.5; 2.2 |
+| A whole backup of 4 MiB; its verification | 3.1; 1.7 | 4.2; 1.4 |
+| `schedule put`; `schedule delete`, with the earlier figures from another kind of machine | 0.71 to 0.79; 0.65 to 0.70 | 0.54 to 0.57; 0.54 to 0.55 |
+
+**One task still answers 235 updates a second.** By the code, that is one for each [frame to its worker](tick-phases.md), which leaves every 4 ms while a session has traffic.
+An immediate frame for a queued update would at best double it, because the shard thread then polls every 2 ms and the worker waits 0.75 ms before it answers. That was not built.
+Only [a queue on the worker](queued-signals.md) removes the round trip.
