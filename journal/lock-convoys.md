@@ -24,4 +24,5 @@ Two isolations in each run, at 7,000 calls/s on 2 cores a region. Times are in m
 | No locks, with ticks ahead of the shard thread's queue | Not read | 1,113; 1,152 |
 
 The slowest replays now start about as late as the others. **The peak call delay shows no gain beyond the noise:** saturated cores still set it.
+Four crashes at full size had 1,420 to 1,589 ms with this change, all on contended hosts. Such hosts had 1,220 to 1,706 ms without it, and quiet ones 900 to 1,090 ms, so neither a gain nor a loss is established there.
 `HistoryLoadTest.startsAllReplaysButOneWhileTheLoaderIsLocked` failed first.

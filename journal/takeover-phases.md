@@ -39,7 +39,7 @@ Nearly all follow a sleep that ended within 100 ms of the fault. Times are media
 
 **Wrong guess: TCP.** The survivors' traffic doubles at once, so a congestion window might have added a round trip to each commit. But the entries crossed in 1 to 20 ms over the link's delay, and `ss` showed every peer connection in BBR's startup phase with far more than it needed.
 
-**The median of 700 ms stays missed, and the obstacle is CPU.** With two regions half idle the peak was 591 and 700 ms. At 70% the survivors are saturated for the first second, and every change of order only moved the queue.
+**The median of 700 ms stays missed, and the obstacle is CPU.** With two regions half idle the peak was 591, 700 and 862 ms. At 70% the survivors are saturated for the first second, and every change of order only moved the queue.
 What remains is less work for each load: recorded requests are about half of a history's bytes, and a replay needs only their digests. A second worker in each region would also halve the reader's load. Neither was tried.
 
 ## A region that cannot receive
@@ -52,6 +52,7 @@ At a provider without deduplication, such a call waits for an operator. If it is
 | Scaled runs | Calls for an operator: crash; isolation; inbound cut | p99 of exposed calls with deduplication, inbound cut |
 |---|---|---|
 | 4,500 calls/s | 9; 4; 51 | 31.5 s, which is the rest of the run |
+| 6,200 calls/s | 10; 4; 59 | 31.9 s |
 | 6,200 calls/s, with a checker that left those next calls out | 7; 4; 59 | 1.7 s |
 
 That change to the checker was reverted, because the target's definition has no such exclusion. So **the figure stays missed for an inbound cut.**
