@@ -136,3 +136,5 @@ The following single runs had six shards on 2 cores a region, where the limit of
 | Three | 6,000 calls/s, a new store with two minutes of histories | 837; 0 | 618; 0 | All histories after 53 s. The p99.9 was 0.3 to 0.5 s between the handovers and then. |
 
 These runs are too few and too different to show a gain in delay. The returns' peaks fall on the handovers to a server that still compiles. The price of the pacing is visible: a busy server copied at less than 40% of that rate.
+
+With these changes `aged-empty-disk`, `empty-disk`, `replace-server`, `kill-during-snapshot-transfer`, `corrupt-snapshot` and `crash-during-move` passed once each, without a stall.
