@@ -26,5 +26,10 @@
       <groupId>dev.baton</groupId>
       <artifactId>baton-replica</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.baton</groupId>
+      <artifactId>baton-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -2,6 +2,7 @@ package dev.baton.simulation.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,12 @@ class RaftSimulationTest {
   @FieldSource("dev.baton.simulation.raft.RaftSimulation#REGRESSION_SEEDS")
   void passesRegressionSeed(long seed) {
     assertThat(RaftSimulation.runSeed(seed).commitCount()).isPositive();
+  }
+
+  @Test
+  @ExpectedFailure("T-stale-voter-after-loss")
+  void finishesMoveAfterLossWasAcceptedWithOutdatedMembership() {
+    assertThat(RaftSimulation.runSeed(866_833).moveCount()).isPositive();
   }
 
   @Test
