@@ -36,6 +36,8 @@ The first option at full size, on a contended host:
 The chosen option ran once at full size, in `peak-early-second-fault` at `edd29295`, with 332 s of waiting for the host. From 14 to 20 s the disk wrote 610 to 720 MiB/s, **the p99.9 was 324 to 407 ms, and no sync took 500 ms.**
 The return's peak until then was 657 ms, during the copy of the log. Only 16 backlogs had ended by 19.2 s, against all 24 by 17.6 to 18.8 s on quiet hosts. So the bound may cost a few seconds, which that run does not separate from the host.
 
+One `main-job` at `dfcb4da2` failed on a host that withheld a quarter of the CPU time, with 27,671 calls/s and 1,016 unread final statuses. Its return had a peak of 2,699 ms and took 52 s, without a slow sync.
+
 `BacklogTest.syncsHistoriesWhileItAppliesItsBacklog` had 22 MB unsynced before the change, and 4.5 MB after it.
 
 ## The handovers
