@@ -3,6 +3,7 @@ package dev.baton.gateway.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.testsupport.ExpectedFailure;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,18 @@ class RoundTripMeterTest {
 
     recordSample(1_000, 25, false);
     assertThat(findRoundTripMillis(1_000)).hasValue(25);
+  }
+
+  /** The kernel's smoothed round trip moves by an eighth of the difference for each sample. */
+  @Test
+  @ExpectedFailure("T-slow-path-return")
+  void staysLongAfterFirstAcknowledgementOnSlowPath() {
+    recordSample(300, 20, true);
+    recordSample(1_900, 20, true);
+
+    recordSample(2_100, 20 + 2_000 / 8, false);
+
+    assertThat(findRoundTripMillis(2_100).orElseThrow()).isGreaterThan(500);
   }
 
   @Test
