@@ -97,3 +97,25 @@ log entries. A longer batching interval would trade call delay for that CPU, and
 ## Sixth measurement
 
 At `fdf8a4a`, in the same way: 892 against 1,619 µs, a ratio of 55%. Baton's six takeovers were repeated, and the worst fell from 2.01 to 1.69 s. Restate's were not repeated.
+
+## Seventh measurement
+
+docs/comparison.md has its figures. Baton's six faults and its run at 2,000 calls/s are of `beb279b8`, and its run at 300 calls/s is of a build from 50 minutes before. Restate's six faults were repeated too, and changed little: the worst takeover was 4.82 s against 4.95, with 461 duplicates against 564.
+
+**The pair at 10,000 calls/s failed.** On a host for which the cores waited 1,123 s, Baton passed at `e2988d45` with 513 µs a call. Restate then stalled, and our timeout of 200 s ended it before its report, as in the third measurement.
+A run of `steady.yaml` lasts over 120 s, because the preload's period passes even without tasks to preload. Against Restate's 1,615 to 1,653 µs on other machines of that kind, Baton would need 31 to 32%, and the target is 25%.
+
+The fallback was 2 cores a region. Restate stalled at 3,000 calls/s, at 1,199 µs a call, so the pair is at 2,000. Two runs of Baton, at 2,000 and 3,000, were ended by our timeout of 130 s before their reports.
+
+**At 300 calls/s Baton needs 1.4 times Restate's CPU time, and the target is half.** In a longer run with a profiler, a region used about 0.42 cores, nearly all of it independent of the load:
+
+| Threads | Millicores |
+|---|---|
+| Raft, peer I/O and the log | 135 |
+| Compilers, still after three minutes | 20 to 140 |
+| Shard threads | 65 |
+| HTTP; sessions; gateway | 31; 21; 18 |
+| Worker | 35 |
+| Control and load monitor | 24 |
+
+Half of Restate's time would be 195 millicores, which the first and third rows alone exceed. They follow the tick of 8 ms, so only [a longer one](tick-phases.md#longer-intervals-that-follow-the-load) would shrink them, at the cost of call delay.
