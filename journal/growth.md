@@ -7,7 +7,7 @@
 3. Do 36 servers carry 300,000 calls/s and 4 million live tasks through a loss and a return?
 
 **Answers.** Both sizes carry their load on three regions, and a call costs 2 to 13% more than on three servers. **Both miss the growth target: on two regions the machines are saturated, and tasks stall again and again.** With 13 servers the crash caused no stall.
-No run violated P1 to P5. The size of the cluster is not the limit; the CPU of one server is.
+No run violated P1 to P5. The size of the cluster is not the limit; the CPU of [the slowest survivor](#why-the-survivors-saturate) is. Four later changes of the placement did not remove it: [every run of the final code](#the-final-code) misses the target too.
 
 ## Set-up
 
@@ -70,7 +70,7 @@ CPU µs a call on three regions, at 8,300 calls/s for each server. The first two
 - **Workers were the largest part.** Every shard spread its groups over all workers of its region, so three quarters of their messages crossed the network in smaller batches, and a slow machine's worker delayed the whole region.
   A leader now uses only the workers on its own machine, if those are at least its share of the region's. Worker and sessions fell from 99 to 65 µs, and traffic from 190 to 140 Mbit/s a server (runs 1 and 3).
   The price is that a worker's backlog is now one server's, and cannot spread to its neighbours.
-- **Few fixed partners would gain almost nothing.** Four clusters of three are that design, and their peer and Raft threads cost no less. So replicas stay spread, which shares a failed server's shards. Wrong guess: this was the first suspect.
+- **Few fixed partners would gain almost nothing.** Four clusters of three are that design, and their peer and Raft threads cost no less. So replicas should be [spread](#causes-that-need-many-servers), which shares a failed server's shards. Wrong guess: this was the first suspect.
 - **Forwarding** did not show either, with clients that route to the shard's server. No run was made without routing.
 - **HTTP and the gateway** grow with the number of connections, because a batch is one connection's. That follows the generators and their providers, not the servers. The two were not separated from the refusals in the HTTP figures.
 - **Idle cores beside waiting threads are the kernel's.** A C program of 24 threads that each work for 0.5 ms and sleep for 1 ms left 18% of 8 cores idle with 13 threads runnable, and 20% when they were pinned.
@@ -241,3 +241,30 @@ P6 fails for a task that is not listed and has been idle for 10 s at its final r
 34 were sleeps. A timer that is 3 s late joins a backlog, newer timers pass it, and under pressure that backlog hardly moved: one fired 43 s late. It [now drains at the usual rate of timers](capacity-loss.md).
 The other ten, and four of run 10's six, waited for a worker or for the send of a saved call, and resumed too.
 The last two of run 10 were read as running after their last step. One is a race in the checker, which was left as it is: an operator's decision was acknowledged 0.1 s after that read was sent, so the 48 s before it counted as idle. The other's history was not printed.
+
+## The final code
+
+These are all runs of beb279b8. Runs 14 to 17 ran at the same time, on 70 machines whose hosts were contended, perhaps by those runs themselves. Run 18 repeated run 14 alone, to tell the hosts from the code.
+
+| Run | Fault | Stolen cores before the crash: half; last server | Checker | Calls/s | CPU µs a call: three regions, two | Crash: last stall ends, s; peak delay, s | Return | Isolation | Starts acknowledged in 15 s | Handovers |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 14 | Region a | 12; 49% | P6: 1 | 87,000 | 452, 430 | 40; 7.0 | 56; 3.4 | 23; 3.6 | 87.9% | 150 |
+| 15 | Region b, and a3 has two cores | 6; 32% | No violation | 92,100 | 441, 365 | 45; 7.2 | 39; 3.7 | 22; 5.3 | 85.8% | 97 |
+| 16 | Region c, and a server is added | 4; 58% | No violation | 92,100 | 494, 411 | 42; 3.7 | 71; 4.2 | 20; 5.8 | 89.8% | 111 |
+| 17 | Region a of **three** servers, at 25,000 calls/s | 16; 16% | No violation | 24,100 | 410, 342 | No stall; 0.9 | 74; 6.9 | To the end; 19.3 | 90.6% | 132 |
+| 18 | Region a | 3; 41% | No violation | 99,100 | 429, 364 | 8; 4.1 | 35; 2.5, with under 1 s of stalls | 19; 4.3 | 98.9% | 47 |
+
+**All five fail.** The isolation begins 25 s before the end, so its stalls lasted nearly throughout. Only the limit on CPU is met: a call costs 5 to 20% more than in run 17.
+
+- Run 18 carried the load although c2 had lost up to 3.5 cores, and had no stall in the last 37 s of the outage. Its 4.3 s after the isolation compare with 18.4 s in run 10, on other machines.
+- **Saturated servers now refuse starts instead of falling ever further behind.** The peak delay of a fault fell from 55 s in run 6 to 7.2 s in run 15, which has the same faults. In exchange, runs 14 to 16 miss the rate of 95,000 calls/s.
+  Clients without a retry budget repeat those starts: a survivor of run 14 refused 6,000 to 18,000 requests a second, and the HTTP threads rose to 146 µs a call.
+- Final statuses still expired unread: 127,838, 3,082, 1,309, 361 and 1 tasks are unjudged. The generators of runs 14 and 16 lagged for 38 and 25% of the time.
+- Run 14's violation is one sleep that was 24 s late at its final read, and resumed. So the faster backlog of timers does not rule that out.
+- Servers that lose half of their cores for seconds at a time still give shards away and get them back, now more slowly during an outage and as before outside of one.
+- The added server had nine replicas after 138 s. In run 17 the returned server's log writes took up to 1.1 s, and it gave its shards away five times. Whether its disk or its own writes caused that was not established.
+
+300,000 calls/s were not run again. A survivor has the same load there, and 24 survivors include a slow one more surely than 8. Run 9 remains the one attempt at that size.
+
+**What stands in the way** is a survivor's margin of 10%, on machines that differ by more and lose up to half of their cores. By [its budget](#a-survivors-640-µs), 250 µs a call would free 1.3 cores, and a network that costs the guest nothing 1.5.
+Either would triple that margin. Neither was available, so that is untested.
