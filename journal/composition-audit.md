@@ -48,4 +48,4 @@ Two runs did not count: that one, which ended before the second failure, and a f
 ## Not tested
 
 Children started from SDK code, cancellation and termination of parents, cron schedules across a fault or a change of daylight saving time, settling held tasks by hand,
-a server's failure during a backup, a restore onto other nodes, secure mode, and the fixes.
+a server's failure during a backup, a restore onto other nodes, secure mode, and the fixes. The [seventh audit](promise-audit.md#seventh-audit) covers these.

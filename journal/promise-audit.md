@@ -4,7 +4,7 @@
 documented API, using a client, providers and a checker that share no code with the repository and are not kept in it. It covers the
 commits `eab64b8` to `c71ec5f`. A [second](#second-audit), a [third](#third-audit), a [fourth](#fourth-audit) and a [fifth audit](#fifth-audit) cover later changes.
 
-**The latest is the [sixth audit](#sixth-audit). Its 15 runs at `ccf6fc0` found no violation.** It lists [what is covered](#current-coverage), and what is not.
+**The latest is the [seventh audit](#seventh-audit), of release 0.2.0.** It lists [what it did not test](#not-tested). The [sixth](#sixth-audit) has the [coverage](#current-coverage) of the gateway, the limits and the console at `ccf6fc0`.
 
 ## Findings
 
@@ -576,3 +576,124 @@ No scenario or rule of the project's checker changed. These verdicts come from r
 | `12d972b` | `WitnessTest.replaysEntriesThatPeersReleasedDuringDownload` counts checkpoint requests only after the download has begun. | As strict. It still allows one download, which must begin before the entries are released. The old test wrongly required a peer to accept the first request. |
 | `70d7751` | `HandoverPlannerTest` needs a responding provider for a handover, and expects none for 10 s instead of 1 s without one. | It follows the new rule, and is stricter. |
 | `e888524` | Four races are removed from tests of the journal and the gateway. | As strict. `MembershipTest` now waits for the expected refusal. |
+
+## Seventh audit
+
+It covers `3a95092a` to `beb279b8`, the final code of 0.2.0, and was done by a model that wrote none of the product's code.
+It found one way to lose acknowledged writes and reproduced one way to repeat effects. Both are fixed.
+
+### Method
+
+Servers and SDK workers were separate processes, with three shards. Four clusters shared 8 cores, so nothing here measures speed. A proxy delayed traffic between regions by 25 ms each way, and cut links.
+The fault runs and the restores used TLS and tokens. The clients, the provider and the checker share no code with the repository, and are not kept in it. The whole audit takes 11 minutes.
+
+| Workload | Each one |
+|---|---|
+| Tree, three a second | A parent, two children and a grandchild, in SDK code or as plans, with signals in both directions and an update. It completes, fails, has a failing child, is cancelled, is terminated or times out, at a random moment. A third have IDs so long that the children's are `child.HASH`. |
+| Counter | Two clients send updates. It makes one call for each, replies with its count, and starts a new run after five. |
+| Collector | It runs one child for each signal, and starts a new run after three. Clients or other tasks send the signals. |
+| Schedules | An interval of 2 s, and four cron schedules that are due each minute |
+
+All calls but one of an SDK tree go to a provider without deduplication. In the fault runs it answers 8% of the attempts late, with 429, or with 500 before or after applying them.
+A simulated operator settles listed effects from the provider's record.
+
+| Promise | Rule |
+|---|---|
+| P1 | No acknowledged start gets 404. Each applied call of a tree is a step with the provider's outcome and body. |
+| P2 | No two applied calls have one path, whatever their keys. |
+| P3 | No attempt arrives after a status has shown a later epoch, except from a paused process. |
+| P4 | A status has the completed steps, the run and at least the epoch of the reads that ended before it began. A final state stays, except for a completed child. |
+| P5 | An isolated server acknowledges no start. None that got `NO_QUORUM` exists at the end. |
+| P6 | Each fault run ends with the permanent loss of a region. Within 120 s every tree has finished, and no effect is listed. |
+| P7 | The rules of P1, P2 and P4, with old disks, empty disks and replaced machines |
+| Children | Exactly the applied calls are compensated, and none after a termination. No call follows the end of a parent that was not terminated. Results and signals arrive once, and in order. |
+| Updates, runs | The answers are 1 to N in the order of the calls, and a repeat gets the same one. Each signal causes one call. |
+| Schedules, timers | One call for each due time, without a gap, and none early. No sleep ends early. |
+
+The faults were SIGKILL and SIGTERM of a server, a reboot of all, an empty and an old disk, syncs of 700 ms, pauses of servers and workers, a worker's crash, isolation, a flapping region, a one-way cut, and a crash while replicas move to a new server.
+Real defects triggered the rules for P1, P2 and P4. No edited record tested the others.
+
+### Results on the final code
+
+**None of the 15 runs violated a rule.**
+
+| Fault run | Faults | Trees | Attempts | Requests | Updates | Signals to collectors | Starts refused with `NO_QUORUM` | From the region's loss until all had finished |
+|---|---|---|---|---|---|---|---|---|
+| Seed 41 | 25 | 802 | 9,127 | 26,937 | 899 | 978 | 89 | 12 s |
+| Seed 42 | 21 | 689 | 8,017 | 23,811 | 837 | 846 | 59 | 12 s |
+| Seed 43, with a `retention` of 1 s | 19 | 618 | 6,246 | 13,286 | | 528 | 117 | 16 s |
+
+Eight of those faults began 0.2 s before a due time of the cron schedules. The third run's tasks expire, so it has no rule for P1 or for final states.
+
+In each restore, the server that the backup was reading was killed, and the backup continued. About 9 s of writes were then lost, and three servers were restored onto four others. No call was repeated.
+
+| Recovery | Records | Restored trees | Held tasks | Held after `reconcile` | Trees unfinished after the steps by hand |
+|---|---|---|---|---|---|
+| Restore | Keys alone | 122 | 69 | 8 | 1 |
+| Restore, with a server's crash during `reconcile` | With task IDs and step names | 117 | 86 | 4 | 1 |
+| Restore | With the IDs of earlier runs, which once [repeated 25 effects](composition-audit.md#defects) | 115 | 79 | 0 | 0 |
+| Restore, settled only by hand | | 117 | 80 | | 0 |
+| Two lost disks beside a lagging one, and an accepted loss | Keys alone | 25 | 65 | 5 | 1 |
+
+The three unfinished trees are cases of finding 4, which the simulated operator could not settle and the rules allow. Two waited for a `not_applied`. In the third, a child's call had to be reversed by hand. The runbook now has both steps, but no run has followed them to the end.
+
+| Other runs | Result |
+|---|---|
+| An upgrade from 0.1.0 after SIGKILL with rebuilt workers, and after SIGTERM with the old ones | 416 and 492 tasks, with sleeps, queued signals, unknown outcomes and compensations in flight. Statuses, events and calls were as expected. |
+| Both changes of daylight saving time in Lisbon, with a crash at the change | Ten cron expressions had the documented tasks and next due times. |
+| A replaced machine returns beside a server that has missed writes. It had kept running, or its disk was copied, or it was replaced twice, or that server was cut off, rebooted, replaced or restored. | In six combinations every read got 503. All recovered when the third server returned. |
+| Finding 2, in both orders | Nothing was lost or repeated. |
+
+The upgrades used the script of the [upgrade check](upgrade-and-lineage-check.md).
+Earlier builds passed seven more fault runs, with about 125 faults and 4,356 trees.
+
+### Findings
+
+| # | Finding | Evidence | Outcome |
+|---|---|---|---|
+| 1 | **`reconcile` repeated the calls of children of later runs.** Their parent has no call of its own, so it was released. [T-reconcile-child](bugs/T-reconcile-child.md) needed keys alone, but this also happened with `task_id` in every record. | 7, 8 and 8 repeats in three runs | Fixed by `af02c1d1`. With keys alone, 71 and 64 tasks had stayed held, and now at most 8 do. |
+| 2 | **Acknowledged writes were lost in silence, after the first fix of [T-replaced-machine](bugs/T-replaced-machine.md).** The replacement and b1 acknowledge writes that c1 misses. The replacement stops, b1 loses its disk, and the old machine returns with its marker. | In both orders of the restarts, 15 starts were gone and 15 calls repeated. | Fixed by `1cb37df3`. The shard waits. After the replacement's return and an acceptance, all 15 exist. |
+| 3 | A key identifies a step, not a request. If lost inputs are repeated in another order, `reconcile` saves one call's outcome for another request. | Reading | An assumption in the manual |
+| 4 | A repeated cancellation reaches a restored task at another step than before. The tree then has records that it never reaches, and stays held. | Every parent that remained after `reconcile` | In the manual. An operator settles it. |
+| 5 | With keys alone, a parent that takes another path leaves its lost child's calls uncompensated and unlisted. | Reading | In the manual |
+| 6 | The release of a cancelled parent that waits for a held child is refused with "Repeat the request once a worker has run it", although workers run. | Two runs | Open |
+
+**A completed child that becomes `cancelled`** does not violate P4 as the brief words it. The checker saw that change 1,141 times in the two final fault runs, and no completed step or epoch went back.
+But the child's status loses its `result` and gets a later `finished_at`, after `baton task wait` and the event stream have reported it as finished. Only `parent_task_id` warns a client. P4 and the API's page now say so.
+
+**Failures of the audit itself.** The first rule required a cancelled tree to end as `cancelled`. It ends as `failed` if an operator saves `not_applied` for a call that was open at the cancellation, as sdk.md says, so the rule allows that.
+One start at an isolated server got 201, half a second after the isolation had ended.
+
+### The late fixes of the core
+
+Reading found no defect in the five fixes of [the later seeds](later-seeds.md). A restart seemed to break the last one, but a stored log counts a branch as committed once a proposal follows it.
+Three of them had no regression test. The fix for a reused term omitted the same server leading it again, which is now covered and tested.
+
+### Changes to tests
+
+These verdicts come from reading every existing test and scenario that lost a line since `3a95092a`, and the first five rows' since `b7553bf9`.
+
+| Change | Verdict |
+|---|---|
+| `TakeoverTest`, `TaskStopTest` | As strict. Their times follow the send lease of 300 ms. |
+| `ChildTaskApiTest` | **Less coverage:** no call of a child is open at the crash. The fault runs above have that case. |
+| `peak-aged` | It had lost its retained tasks, and its second fault came 105 s later. The fault is restored, and `peak-aged-histories` has the tasks. |
+| `DurablePromise` | **Looser than its reason.** During a recovery it excuses any difference between the lineages of the disk and the message, also a response that precedes the sync of a new branch. Unchanged, because a comparison of prefixes would fail seed 207119. |
+| `CommittedSnapshot` | **Looser than its reason.** It also excuses an empty or lagging replica. `CommittedState` still checks what that replica applies. |
+| `scale-machines-*`, `audit/witness-power-loss` | Restored as they were |
+| `scenarios/machines/`, `ElectionSafety`, `BacklogPacingTest` | Stricter |
+| `overload/capacity-loss` | Stricter, but its limit for the p99 is 10 s, and the target is 1 s. |
+| `reads-after-region-loss`, `signal-flood` | **A weaker condition:** any 429 instead of a write's. The target needs no refused write, and the limits for rate and delay stand. |
+| `AllowanceTest`, `AdmissionControllerTest`, `ClusterModel` | They follow a changed policy, in which reads outlast starts. Reads are no longer ordered against backlogs. |
+| The exposed call delay without next calls that need an operator | Narrower than the target's definition, and reverted |
+| `FormerLeaderCallsTest`, `ReturnedDiskTest`, `PartialArchiveReturnTest`, `VotingTest` | As strict |
+
+### Not tested
+
+- Load above about 35 calls/s, more than three shards or four servers, and so overload, slow servers and every figure for speed.
+- Power loss with unsynced writes, corrupt files and clock jumps. A reboot here was SIGKILL and the loss of the marker.
+- Status queries, HTTP/2 providers, webhooks, and the rest of the gateway's settings.
+- Local steps in children or after a restore, detached and suspended children, resets, and `"overlap": "skip"` with a running task.
+- A replaced machine behind a relay, and one that returns after a reboot, which is K5.
+- Children, updates and schedules on an upgraded cluster, which the [earlier check](composition-audit.md) ran in part.
+- The console, tracing, the Spring starter, the systemd units, `baton dev` and `baton demo`. The tutorial's task ran on the secure cluster of deployment.md, at `3a95092a`.
