@@ -64,6 +64,7 @@ Each file here records one design decision: the problem, every option with its n
 - [Consuming queued signals together](queued-signals.md)
 - [Tasks that crash or stall their worker](crashing-tasks.md)
 - [Results of the overload scenarios](overload-results.md)
+- [Results of the slow-server scenarios](slow-server-results.md)
 
 ## The cost of a call
 
