@@ -36,6 +36,9 @@ Once starts have stopped, the excess of running tasks waits in the shard threads
 In one run each of a 75 s fault, the shard thread's delay fell from 300-1,100 ms to 200-800 ms, and calls rose from 2,069 to 2,138 a second, which is within the variation. Requests still timed out, and the peak call delay doubled, from 5.9 to 12.2 s (20.5 s with two HTTP threads),
 because sleeps then bear the delay of all steps.
 
+**Wrong guess:** that [two HTTP threads](request-floods.md#one-event-loop-on-saturated-cores) had ended the congestion by themselves. They were first run without the deferral on the final code, where the repeats of signals grew again,
+and the call rate fell to 1,466 a second: [T-deep-overload](bugs/T-deep-overload.md). So the gains above are shown in the model and in unit tests, and on a cluster only for the reads of a failed region.
+
 ## Changed tests and expectations
 
 An independent reading checked these.

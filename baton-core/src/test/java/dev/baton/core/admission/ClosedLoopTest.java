@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.admission.ClusterModel.Figures;
 import dev.baton.core.admission.ClusterModel.Traffic;
+import dev.baton.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +59,15 @@ final class ClosedLoopTest {
     assertThat(overload.p99DelayMillis()).isLessThan(300);
     model.multiplyCapacity(1 / 0.6);
     assertThat(model.runPhase(Traffic.BASE, 30).lastRefusalSeconds()).isLessThan(10);
+  }
+
+  @Test
+  @ExpectedFailure("T-deep-overload")
+  void keepsTheQueueShorterThanARequestTimeoutWhileRunningTasksFarExceedTheCapacity() {
+    model.multiplyCapacity(0.4);
+    model.runPhase(Traffic.BASE, 20);
+
+    assertThat(model.runPhase(Traffic.BASE, 60).p99DelayMillis()).isLessThan(1_750);
   }
 
   @Test
