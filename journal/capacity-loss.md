@@ -37,7 +37,7 @@ In one run each of a 75 s fault, the shard thread's delay fell from 300-1,100 ms
 because sleeps then bear the delay of all steps.
 
 **Wrong guess:** that [two HTTP threads](request-floods.md#one-event-loop-on-saturated-cores) had ended the congestion by themselves. They were first run without the deferral on the final code, where the repeats of signals grew again,
-and the call rate fell to 1,466 a second: [T-deep-overload](bugs/T-deep-overload.md). So the gains above are shown in the model and in unit tests, and on a cluster only for the reads of a failed region.
+and the call rate fell to 1,466 a second, against 1,926 before all these changes: [T-deep-overload](bugs/T-deep-overload.md). So the gains above are shown in the model and in unit tests, and on a cluster only for the reads of a failed region.
 
 ## Changed tests and expectations
 

@@ -17,21 +17,22 @@ Cells are runs passed of runs made. The worst figure is from the latest code tha
 
 | Scenario | Early | Start | Near | Final | Worst figure | Obstacle |
 |---|---|---|---|---|---|---|
-| `overload` | 3 of 5 | 1 of 1 | | Not run |  | |
-| `provider-outage` | 1 of 2 | 0 of 1 | 1 of 2 | Not run | p99 495 ms; normal after 34 s |  |
+| `overload` | 3 of 5 | 1 of 1 | | 1 of 1 | p99 1.08 s in the surge, for which it has no limit | |
+| `provider-outage` | 1 of 2 | 0 of 1 | 1 of 2 |  | p99 495 ms; normal after 34 s |  |
 | `reads-after-region-loss` | 0 of 1 | | 1 of 1 | | p99 370 ms; 9,370 reads/s answered | The early run failed only a [wrong check](capacity-loss.md#changed-tests-and-expectations) |
 | `sale-and-region-loss` | 0 of 1 | 0 of 1 | 0 of 1 | | p99 1.30 s; normal after 24 s | Three regions admit the whole sale at 71% of their cores, and its tasks then need 91 to 96% of two regions' |
 | `steps` | 0 of 4 | 0 of 2 | 0 of 1 | | p99 1.64 s, in the step that first exceeds the capacity | Starts cause their calls seconds later, and a worker's collection then takes 300 to 460 ms on the shared core |
 | `sale-10x` | | | 0 of 1 | | p99 1.09 s, at 12,266 calls/s | About 4,000 starts/s were admitted for 8 s before a queue formed. The generator lagged for 18% of the run. |
 | `sale-50x` | Stopped | | 0 of 1 | | 3,421 calls/s against 3,600; p99 543 ms | 20,000 refusals a second, at about 60 µs each on three cores |
 | `worker-pause` | 1 of 1 | | | 0 of 1 | Takeover 3.5 s against 3 | The resumed worker's backlog counted as a slow worker, so its server handed over all shards at that moment |
-| `capacity-loss` | 0 of 1 |  | | 0 of 1 | 1,466 calls/s against 1,800; normal after 12.7 s | [T-deep-overload](bugs/T-deep-overload.md) |
+| `capacity-loss` | 0 of 1 | 2 of 2 | | 0 of 1 | 1,466 calls/s against 1,800; normal after 12.7 s | [T-deep-overload](bugs/T-deep-overload.md) |
 | `signal-flood` | | | Stopped | | About 2,400 calls/s against 2,700, by its progress lines | 20,000 refusals a second saturate the HTTP threads, which then refuse starts and awaited signals too |
 | `decisions` | 0 of 1 | | | | p99 1.24 s | The periods with a takeover |
 
 `http1-provider` has never run with admission control. `unusual-traffic`, `flapping-provider`, `restart-after-outage` and the two bursts ran only before the Early code, once or twice each: the first three [missed](admission-control.md#attempts-to-defeat-it) [their limits](backlog-pacing.md#other-backlogs).
 
-The Start code completed 2,171 calls/s over the whole of `capacity-loss`, against 1,612, but on an idle machine. So the changes may have made that case worse.
+**`capacity-loss` has regressed.** On an equally busy machine the Start code passed the same limits, with 1,926 calls/s during the fault, a p99 of 3.5 s against 4.6, and a recovery in 9.5 s. Its other run had no such limits.
+The likely cause is the second HTTP thread, which exists only below four cores and lowers the shard thread's part of a saturated core. That was found too late to be tested by itself.
 
 ## Completed calls against offered load
 

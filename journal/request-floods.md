@@ -47,4 +47,4 @@ A server now has at least two loops, which changes nothing from four cores on. T
 | The same: finished tasks whose status is read each second, after 40 s | About 40 | About 110 |
 | `overload/steps`: the loops' highest mean delay; connections closed | 370 ms; yes | 171 ms; none |
 
-The shard thread's part of the core falls in return.
+The shard thread's part of the core falls in return, which is the likely cause of [a regression](bugs/T-deep-overload.md) where the running tasks far exceed the capacity.

@@ -1,6 +1,6 @@
 # T-deep-overload: repeated requests take the CPU of a cluster that is far too small (open)
 
-**Found by** `overload/capacity-loss`, which leaves each server and its worker a third of one core. Starts had stopped, but the providers completed 1,466 calls/s instead of about 2,000.
+**Found by** `overload/capacity-loss`, which leaves each server and its worker a third of one core. Starts had stopped, but the providers completed 1,466 calls/s instead of the 1,926 of 3a95092a, so [the later changes](../capacity-loss.md) made this case worse.
 The clients made 8,500 attempts a second for about 800 requests, and a fifth of the status reads were answered. No promise was violated, and the cluster was normal 12.7 s after the heal.
 
 **Cause.** Once starts have stopped, nothing limits the running tasks, so their excess waits in the shard thread's queue. From about 0.7 s of that delay, signals are refused or time out.
