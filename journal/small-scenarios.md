@@ -26,3 +26,76 @@ One such connection may now overlap its replacement. `ConnectionFailureTest.repl
 
 `link-cut` had a peak call delay of 235 ms. `one-way-cuts` had 617 and 1,257 ms, and with the [shorter timeout](takeover.md#a-shorter-timeout-for-a-regular-peer) and a load average of 79, 1,116 and 2,472 ms. Both runs passed.
 `lossy-network`, which lasts two minutes, passed with both timeouts. Thirty minutes of 20 ms jitter ran only in `make benchmark-raft`'s simulation: no false takeover with 1% or 5% loss, or with pauses of up to 300 ms.
+
+## On the final code
+
+Each scenario ran once at beb279b8, with its own seed and limits, four to eight at a time on cores that other jobs shared. Of 58, **49 passed and 4 failed,** and 5 have no result. No report has a violated promise.
+
+| Failure | Cause |
+|---|---|
+| `audit/power-loss-during-move`, twice, without a report | After the power loss, a cold server answered the harness's `GET /v1/cluster` with 429, because its HTTP threads were delayed by 1.9 and 1.7 s. `BatonMembership` takes every 4xx as final, and should retry that one.  |
+| `power-loss`: takeovers of up to 32 s, limit 10 s | a1 needed about 18 s to start, and had not rejoined every shard when b lost power. Those shards waited for b, as they must. |
+| `old-disk`: 13.0 s; `kill-during-snapshot-transfer`: 12.8 s; limit 10 s | Not traced. They ran beside `power-loss`, while eight scenarios shared 14 cores. |
+
+None was repeated on exclusive cores.
+
+| Scenario | Result | Takeover, s | Peak call delay, ms | Load average at its end |
+|---|---|---|---|---|
+| `audit/interrupted-rejoin` | Passed | 1.45 | 820 | 81 |
+| `audit/loss-during-catch-up` | Passed | 8.00 | 6025 | 57 |
+| `audit/pauses-during-election` | Passed | 4.17 | 3475 | 63 |
+| `audit/power-loss-during-election` | Passed | 10.27 | 8270 | 91 |
+| `audit/power-loss-during-move` | **Failed** |  |  | 112 |
+| `audit/random-mix` | Passed | 1.71 | 1769 | 64 |
+| `audit/repeated-power-loss` | Passed | 16.59 | 7389 | 99 |
+| `audit/secure-typed-tasks` | Passed | 8.53 | 1505 | 95 |
+| `audit/stale-workers` | Passed | 2.25 | 2068 | 94 |
+| `audit/starts-after-expiry` | Passed | 2.05 | 2022 | 79 |
+| `audit/successive-corruptions` | Passed | 0.00 | 830 | 90 |
+| `audit/successive-witnesses` | Passed | 0.00 | 916 | 85 |
+| `audit/witness-power-loss` | Passed | 16.94 | 12870 | 98 |
+| `audit/witness-under-load` | Not run: it needs 12 cores | | | |
+| `backup-restore` | Passed | 64.57 | 22987 | 59 |
+| `clock-skew` | Passed | 0.00 | 749 | 93 |
+| `composition` | Passed | 9.39 | 1302 | 123 |
+| `concurrent-starts` | Passed | 0.00 | 635 | 96 |
+| `corrupt-log` | Passed | 5.06 | 1047 | 225 |
+| `corrupt-snapshot` | Passed | 5.15 | 1017 | 224 |
+| `crash-during-move` | Passed | 0.00 | 673 | 94 |
+| `empty-disk` | Not finished | | | |
+| `flapping-region` | Passed | 0.00 | 636 | 52 |
+| `full-disk` | Passed | 0.00 | 590 | 43 |
+| `grow-and-shrink` | Passed | 0.00 | 1006 | 53 |
+| `host-pause` | Passed | 2.95 | 2230 | 54 |
+| `kill-during-snapshot-transfer` | **Failed** | 12.76 | 3285 | 123 |
+| `link-cut` | Passed | 0.00 | 209 | 47 |
+| `long-outage` | Passed | 1.37 | 1068 | 102 |
+| `long-partition` | Passed | 1.39 | 1313 | 90 |
+| `lossy-network` | Passed |  |  | 61 |
+| `nearly-full-disk` | Passed | 0.00 | 156 | 92 |
+| `old-disk` | **Failed** | 12.96 | 3078 | 115 |
+| `old-disk-without-witness` | Passed | 3.60 | 623 | 54 |
+| `one-way-cuts` | Passed | 1.82 | 1767 | 52 |
+| `overlapping-provider-cuts` | Not finished | | | |
+| `power-loss` | **Failed** | 31.99 | 29311 | 101 |
+| `provider-cut` | Passed | 2.67 | 2564 | 115 |
+| `provider-faults` | Passed | 0.00 | 823 | 57 |
+| `random-faults` | Passed | 3.19 | 3195 | 107 |
+| `region-crash` | Passed | 0.00 | 578 | 89 |
+| `region-partition` | Passed | 0.00 | 665 | 54 |
+| `replace-region` | Passed | 0.00 | 701 | 91 |
+| `replace-server` | Passed | 0.00 | 714 | 64 |
+| `restart-during-outage` | Not finished | | | |
+| `rolling-restart` | Passed | 0.00 | 409 | 47 |
+| `server-loss` | Not finished | | | |
+| `server-pause` | Passed | 3.09 | 1832 | 62 |
+| `short/partition-then-crash` | Passed | 0.00 | 625 | 89 |
+| `short/power-loss-everywhere` | Passed | 6.56 | 6255 | 95 |
+| `signal-burst` | Passed | 0.00 | 626 | 95 |
+| `successive-crashes` | Passed | 0.00 | 670 | 81 |
+| `successive-partitions` | Passed | 0.00 | 653 | 57 |
+| `successive-worker-crashes` | Passed | 2.79 | 1743 | 62 |
+| `timer-burst` | Passed | 0.00 | 932 | 95 |
+| `total-power-loss` | Passed | 5.17 | 5267 | 64 |
+| `worker-crash` | Passed | 0.00 | 330 | 89 |
+| `worker-pause` | Passed | 2.23 | 2014 | 52 |
