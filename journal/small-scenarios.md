@@ -29,13 +29,14 @@ One such connection may now overlap its replacement. `ConnectionFailureTest.repl
 
 ## On the final code
 
-Each scenario ran once at beb279b8, with its own seed and limits, four to eight at a time on cores that other jobs shared. Of 58, **49 passed and 4 failed,** and 5 have no result. No report has a violated promise.
+Each scenario ran once at beb279b8, with its own seed and limits, four to eight at a time on cores that other jobs shared. Of 58, **50 passed and 5 failed,** and 3 have no result. No report has a violated promise.
 
 | Failure | Cause |
 |---|---|
-| `audit/power-loss-during-move`, twice, without a report | After the power loss, a cold server answered the harness's `GET /v1/cluster` with 429, because its HTTP threads were delayed by 1.9 and 1.7 s. `BatonMembership` takes every 4xx as final, and should retry that one.  |
+| `audit/power-loss-during-move`, twice, without a report | After the power loss, a cold server answered the harness's `GET /v1/cluster` with 429, because its HTTP threads were delayed by 1.9 and 1.7 s. `BatonMembership` takes every 4xx as final, and should retry that one. With that retry, in a build that is not shipped and at a load average of up to 225, the removal of a1 did not end before the load did. |
 | `power-loss`: takeovers of up to 32 s, limit 10 s | a1 needed about 18 s to start, and had not rejoined every shard when b lost power. Those shards waited for b, as they must. |
 | `old-disk`: 13.0 s; `kill-during-snapshot-transfer`: 12.8 s; limit 10 s | Not traced. They ran beside `power-loss`, while eight scenarios shared 14 cores. |
+| `overlapping-provider-cuts`: takeovers of up to 21 s, limit 10 s | Not traced. The load average reached 225 during it, as it did for the scenarios that did not finish. |
 
 None was repeated on exclusive cores.
 
@@ -76,7 +77,7 @@ None was repeated on exclusive cores.
 | `old-disk` | **Failed** | 12.96 | 3078 | 115 |
 | `old-disk-without-witness` | Passed | 3.60 | 623 | 54 |
 | `one-way-cuts` | Passed | 1.82 | 1767 | 52 |
-| `overlapping-provider-cuts` | Not finished | | | |
+| `overlapping-provider-cuts` | **Failed** | 21.29 | 10461 | 149 |
 | `power-loss` | **Failed** | 31.99 | 29311 | 101 |
 | `provider-cut` | Passed | 2.67 | 2564 | 115 |
 | `provider-faults` | Passed | 0.00 | 823 | 57 |
@@ -85,7 +86,7 @@ None was repeated on exclusive cores.
 | `region-partition` | Passed | 0.00 | 665 | 54 |
 | `replace-region` | Passed | 0.00 | 701 | 91 |
 | `replace-server` | Passed | 0.00 | 714 | 64 |
-| `restart-during-outage` | Not finished | | | |
+| `restart-during-outage` | Passed | 4.22 | 4645 | 52 |
 | `rolling-restart` | Passed | 0.00 | 409 | 47 |
 | `server-loss` | Not finished | | | |
 | `server-pause` | Passed | 3.09 | 1832 | 62 |
