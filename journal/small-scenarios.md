@@ -29,14 +29,15 @@ One such connection may now overlap its replacement. `ConnectionFailureTest.repl
 
 ## On the final code
 
-Each scenario ran once at beb279b8, with its own seed and limits, four to eight at a time on cores that other jobs shared. Of 58, **50 passed and 5 failed,** and 3 have no result. No report has a violated promise.
+Each scenario ran once at beb279b8, with its own seed and limits, four to eight at a time on cores that other jobs shared. Of 58, **50 passed and 7 failed,** and one did not run. No report has a violated promise.
 
 | Failure | Cause |
 |---|---|
 | `audit/power-loss-during-move`, twice, without a report | After the power loss, a cold server answered the harness's `GET /v1/cluster` with 429, because its HTTP threads were delayed by 1.9 and 1.7 s. `BatonMembership` takes every 4xx as final, and should retry that one. With that retry, in a build that is not shipped and at a load average of up to 225, the removal of a1 did not end before the load did. |
 | `power-loss`: takeovers of up to 32 s, limit 10 s | a1 needed about 18 s to start, and had not rejoined every shard when b lost power. Those shards waited for b, as they must. |
 | `old-disk`: 13.0 s; `kill-during-snapshot-transfer`: 12.8 s; limit 10 s | Not traced. They ran beside `power-loss`, while eight scenarios shared 14 cores. |
-| `overlapping-provider-cuts`: takeovers of up to 21 s, limit 10 s | Not traced. The load average reached 225 during it, as it did for the scenarios that did not finish. |
+| `overlapping-provider-cuts`: takeovers of up to 21 s, limit 10 s | Not traced. The load average reached 225 during it. |
+| `empty-disk`, `server-loss`: no calls after the last fault, and stopped without a report | At that load the restarted server needed about a minute to start. Region b had crashed for good by then, so its rejoin waited, as it must. |
 
 None was repeated on exclusive cores.
 
@@ -63,7 +64,7 @@ None was repeated on exclusive cores.
 | `corrupt-log` | Passed | 5.06 | 1047 | 225 |
 | `corrupt-snapshot` | Passed | 5.15 | 1017 | 224 |
 | `crash-during-move` | Passed | 0.00 | 673 | 94 |
-| `empty-disk` | Not finished | | | |
+| `empty-disk` | **Failed** | | | |
 | `flapping-region` | Passed | 0.00 | 636 | 52 |
 | `full-disk` | Passed | 0.00 | 590 | 43 |
 | `grow-and-shrink` | Passed | 0.00 | 1006 | 53 |
@@ -88,7 +89,7 @@ None was repeated on exclusive cores.
 | `replace-server` | Passed | 0.00 | 714 | 64 |
 | `restart-during-outage` | Passed | 4.22 | 4645 | 52 |
 | `rolling-restart` | Passed | 0.00 | 409 | 47 |
-| `server-loss` | Not finished | | | |
+| `server-loss` | **Failed** | | | |
 | `server-pause` | Passed | 3.09 | 1832 | 62 |
 | `short/partition-then-crash` | Passed | 0.00 | 625 | 89 |
 | `short/power-loss-everywhere` | Passed | 6.56 | 6255 | 95 |
