@@ -98,7 +98,7 @@ final class BatonMembership implements MembershipControl {
         if (response.statusCode() / 100 == 2 && isExpected.test(reply)) {
           return reply;
         }
-        if (response.statusCode() / 100 == 4) {
+        if (response.statusCode() / 100 == 4 && response.statusCode() != 429) {
           break;
         }
       } catch (IOException serverIsDown) {

@@ -88,6 +88,20 @@ class ClientLimitsTest {
   }
 
   @Test
+  void keepsTheProtocolWhileALargeBodyArrives() throws Exception {
+    api = new ApiFixture(directory, Mode.INSECURE, HttpLimits.DEFAULT);
+
+    Socket socket =
+        openSocket(
+            SIGNAL_HEAD
+                + "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n"
+                + "Content-Length: 100002\r\n\r\n");
+    socket.getOutputStream().write(("\"" + "x".repeat(100_000) + "\"").getBytes(UTF_8));
+
+    assertThat(readStatusLine(socket)).contains("201");
+  }
+
+  @Test
   void timesOutAnIncompleteBody() throws Exception {
     api =
         new ApiFixture(

@@ -11,10 +11,14 @@ import io.vertx.core.http.impl.http2.codec.Http1xUpgradeToH2CHandler;
 import io.vertx.core.http.impl.tcp.Http1xOrH2CHandler;
 
 /**
- * Keeps a plaintext request with {@code Expect: 100-continue} on HTTP/1.1. Vert.x would switch to
- * HTTP/2 without the 100 that RFC 9110 requires first, after which curl never sends the body.
+ * Keeps a plaintext request on HTTP/1.1 if its body may follow later. Vert.x would switch to HTTP/2
+ * directly after the head, even without the 100 that RFC 9110 requires first, and curl then sends
+ * no more of the body.
  */
 public final class UpgradeFilter extends ChannelInboundHandlerAdapter {
+  /** Up to this size, curl writes the body together with the head. */
+  private static final long MAX_UPGRADED_BODY_BYTES = 64 << 10;
+
   /**
    * Vert.x adds its upgrade handler once it has recognized HTTP/1.1, and passes it the same buffer.
    * Single bytes up to that point let the filter be inserted before a request head is complete.
@@ -38,11 +42,17 @@ public final class UpgradeFilter extends ChannelInboundHandlerAdapter {
     context.fireChannelRead(buffer);
   }
 
+  private static boolean mayDelayBody(HttpRequest request) {
+    return HttpUtil.is100ContinueExpected(request)
+        || (request.decoderResult().isSuccess()
+            && HttpUtil.getContentLength(request, 0L) > MAX_UPGRADED_BODY_BYTES);
+  }
+
   /** Vert.x upgrades only the first request of a connection. */
   private static final class FirstRequestFilter extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      if (message instanceof HttpRequest request && HttpUtil.is100ContinueExpected(request)) {
+      if (message instanceof HttpRequest request && mayDelayBody(request)) {
         request.headers().remove(HttpHeaderNames.UPGRADE);
       }
       context.pipeline().remove(this);
