@@ -47,6 +47,9 @@ Each file here records one design decision: the problem, every option with its n
 - [Catching up from the log at peak](log-catch-up.md)
 - [Where a return and a takeover spend their time](return-time.md)
 - [A region's return](region-return.md)
+- [The phases of a takeover, call by call](takeover-phases.md)
+- [Lock convoys of virtual threads in a takeover](lock-convoys.md)
+- [The stall at the end of a return's backlog](return-disk.md)
 - [Loading tasks before the election, or on demand](takeover-preloading.md)
 
 ## Overload and slow servers

@@ -63,7 +63,7 @@ Each row is one copied build of the core and its simulation.
 |---|---|---|
 | With the first version of the four fixes | 0 to 69,999 | 67289 failed, see above |
 | With the removed voter as a learner, and three new fault sequences | 0 to 569,999 | 389008 failed `LossRecoveryLiveness` |
-| Final: with the random delay below, and two more sequences | 0 to 359,999 and 570,000 to 999,999 | **866833 fails** `MoveLiveness`, and [is open](bugs/T-stale-voter-after-loss.md). No safety check fails. |
+| Final: with the random delay below, and two more sequences | 0 to 999,999 | **Two fail and are open:** [866833](bugs/T-stale-voter-after-loss.md) `MoveLiveness`, and [568180](bugs/T-undetected-restore-return.md) the safety check `LeaderCompleteness` |
 
 **389008** is a livelock, in one of the new sequences. The old voters elected a leader, and a new voter's commit discarded its branch before it was committed. The new voters could not get the assigned majority.
 Without jitter, that repeated for 1,600 terms. The random delay of a campaign applied only to a replica that had voted for itself in the current term, and each side's next term cleared that.

@@ -158,3 +158,44 @@ Triples are the seconds after the fault or restart at which half, 90% and all of
 - Each run logged a slow sync of the log 13 to 18 s after the restart, while the returned server writes its backlog to the disk that all regions share. The third run's stall was at that second. Pacing the deletion of segments has not removed it.
 - The third run waited for the disk before any fault, and its p99 was 395 ms then. The cause was not examined.
 - CPU per call is 392 to 405 µs, against 393 and 429 before child tasks, updates, schedules and tracing.
+
+## The final code beside release 0.1.0
+
+`ea5cedf` and `4c26c304` alternated on one machine, with seeds 64101 to 64103. The virtual CPUs waited 2 to 6 s in each run, but 68 s in the last.
+Each side ran its own scenario file, and the clients of 0.1.0's do not fail over as the SDK's client does. Cells are the runs in which region a, b and c crashes.
+
+| | 0.1.0 | Final | Limit |
+|---|---|---|---|
+| Result | Failed with 1 violation of P6; passed; failed with 4 | Passed three times | |
+| CPU per call on three regions, µs | 648, 654, 667 | 367, 379, 380 | 150 |
+| Call delay p99 on three regions, ms | 388, 337, 334 | 137, 135, 134 | 61 |
+| Peak call delay: crash, s | 1.36, 2.18, 2.80 | 0.84, 0.85, 0.97 | 0.5 |
+| Return | 2.83, 19.3, 2.03 | 0.84, 0.40, 0.88 | 0.16 |
+| Isolation | 22.6, 18.9, 23.5 | 0.75, 0.85, 1.16 | 0.5 |
+| Stalls | 14, 13, 10 | 0, 0, 0 | |
+| Refusals | 54,699; 59,585; 39,876 | 152; 222; 1 | |
+| Backlog applied by half, 90% and all of the shards, s | 42/68/90, 31/74/97, 35/76/93, of 21 to 24 shards | 12/19/20, 14/19/19, 20/35/36 | 5 |
+| Server's resident memory, GiB | 8.2, 7.8, 8.2 | 3.4, 3.4, 3.7 | |
+| Busy/idle/disk wait, %: three regions | 81/15/3, 82/14/4, 83/13/4 | 39/60/1, 41/58/1, 41/58/1 | |
+| Two regions | 92/7/1, 88/11/1, 90/9/1 | 63/36/1, 63/36/1, 66/33/1 | |
+| Return | 77/20/3, 79/17/5, 78/18/4 | 71/22/6, 72/25/3, 69/19/11 | |
+
+| µs a call, final code, run b | Shard | Worker | Worker's collector | HTTP and sessions | Raft | Gateway | Store | Collector | Compilers |
+|---|---|---|---|---|---|---|---|---|---|
+| Three regions | 99 | 60 | 10 | 68 | 43 | 39 | 41 | 14 | 3 |
+| Two regions | 75 | 72 | 37 | 58 | 24 | 35 | 34 | 14 | 3 |
+| Return | 130 | 93 | 36 | 74 | 46 | 41 | 64 | 15 | 67 |
+
+The returned server led six of its eight shards after 21 to 23 s. The output did not separate its last two from those that it won at the isolation.
+The last shards of the third return waited for the disk, which a [backlog now does](return-disk.md) instead of delaying the log.
+
+| Missed target | Obstacle |
+|---|---|
+| CPU per call; half the cores | [No part dominates](cpu-per-call.md). The largest is a quarter, and the target needs a third less. |
+| Peak call delay at a takeover | The election takes 0.4 to 0.55 s. The survivors are then saturated, and [delivering histories](takeover-phases.md) is the largest phase. |
+| The return's peak and duration | The backlog is [bound by the disk](return-disk.md), and compilers then saturate the region for 15 s. |
+| Call delay on two regions | It includes the takeover, and the workers' collections take 60 ms on average and up to 144. |
+| Disk writes | The history files alone are 1.1, and [compressing them](log-compression.md#options) costs 15 to 18 µs a call. |
+
+**Contended hosts.** In the hour before these runs, nearly the same code failed every full-size run on hosts whose virtual CPUs waited 300 to 3,900 s, without a violation in those that gave a report.
+With 21 to 27% of steal time it completed 27,671 calls/s, and left 1,016 final statuses unread.

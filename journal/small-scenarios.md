@@ -39,7 +39,19 @@ Each scenario ran once at beb279b8, with its own seed and limits, four to eight 
 | `overlapping-provider-cuts`: takeovers of up to 21 s, limit 10 s | Not traced. The load average reached 225 during it. |
 | `empty-disk`, `server-loss`: no calls after the last fault, and stopped without a report | At that load the restarted server needed about a minute to start. Region b had crashed for good by then, so its rejoin waited, as it must. |
 
-None was repeated on exclusive cores.
+The seven and the missing one then ran once more from the same package, on six cores each (`witness-under-load` on twelve) that only builds and the seeds shared, at load averages near 20. **All eight passed.**
+Their takeovers were 9.6 s in `power-loss-during-move`, 5.9 s in `overlapping-provider-cuts`, 2.0 s in `witness-under-load`, 1.3 s in `server-loss`, and 0 in the others. The first results stand for a starved machine. The harness now repeats a 429.
+
+## Reproductions, the README's commands and the package
+
+All at beb279b8, unless noted. The only later change of the product is the one in the last sentence of the first row.
+
+| Check | Result |
+|---|---|
+| 114 reproductions of earlier bugs | 107 pass. Six do not apply as written, and [have project tests](port-tests.md). `upgrade-with-expect` found [a race](bugs/N46-upgrade.md), which is fixed. |
+| `make test` in a clean clone, on two cores | Passed in 45 minutes |
+| `bin/baton demo` in a clean clone, with that fix | Passed |
+| `bin/baton demo` from the package, outside the checkout | Passed |
 
 | Scenario | Result | Takeover, s | Peak call delay, ms | Load average at its end |
 |---|---|---|---|---|
