@@ -30,7 +30,18 @@ public final class BatchInterval {
 
   /** All threads tick at the same instants, so their entries share a sync and a socket write. */
   public static long getNextTickNanos(long nowNanos) {
-    return nowNanos + TICK_NANOS - Math.floorMod(nowNanos, TICK_NANOS);
+    long tick = getTick(nowNanos);
+    return nowNanos + tick - Math.floorMod(nowNanos, tick);
+  }
+
+  private static final int MODES = Integer.getInteger("modes", 1);
+
+  public static int getMode(long nowNanos) {
+    return 3 * (int) (nowNanos / 2_000_000_000L % MODES);
+  }
+
+  public static long getTick(long nowNanos) {
+    return getMode(nowNanos) >= 2 ? 2 * TICK_NANOS : TICK_NANOS;
   }
 
   public void recordPass(long workNanos) {

@@ -28,6 +28,8 @@ public enum TickPhase {
    * Returns the time from {@code nowNanos} to the next instant of this phase, which is positive.
    */
   public long getDelayNanos(long nowNanos) {
-    return periodNanos - Math.floorMod(nowNanos - offsetNanos, periodNanos);
+    long period = BatchInterval.getMode(nowNanos) % 2 == 1 ? 2 * periodNanos : periodNanos;
+    long offset = period == periodNanos ? offsetNanos : 2 * offsetNanos;
+    return period - Math.floorMod(nowNanos - offset, period);
   }
 }

@@ -50,7 +50,7 @@ final class PassSchedule {
   /** Returns the earliest start of the pass after the one that has just ended. */
   long finishPass(long startNanos, long endNanos) {
     interval.recordPass(endNanos - startNanos);
-    return startNanos + Math.min(interval.getNanos(), latencyNanos / LATENCY_TO_INTERVAL_RATIO);
+    return startNanos + (BatchInterval.getMode(startNanos) % 2 + 1) * Math.min(interval.getNanos(), latencyNanos / LATENCY_TO_INTERVAL_RATIO);
   }
 
   /** Follows the tick of the shard threads, so that one pass takes the entries of all of them. */
@@ -70,7 +70,7 @@ final class PassSchedule {
    */
   long getOwnWriteDelayNanos() {
     return Math.min(
-        BatchInterval.TICK_NANOS - MAX_TICK_OFFSET_NANOS,
+        BatchInterval.getTick(System.nanoTime()) - MAX_TICK_OFFSET_NANOS,
         latencyNanos / LATENCY_TO_WRITE_DELAY_RATIO);
   }
 }
