@@ -36,7 +36,7 @@ final class SampleSender {
   static final int TASKS_PER_SAMPLE = 16;
 
   /** The default 24 shards together exceed the optimizing compiler's threshold of 5,000 calls. */
-  private static final int MAX_SAMPLE_COUNT = 256;
+  private static final int MAX_SAMPLE_COUNT = 0;
 
   private static final int MAX_SAMPLE_BYTES = 256 << 10;
 

@@ -16,6 +16,7 @@ class FormerLeaderCallsTest extends ShardFixture {
   @Test
   void plannedHandoverWaivesTheWaitAndKeepsOpenCallsPending() {
     RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
+    assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);
     assertThat(shard.prepareHandover(() -> {})).isTrue();
     runFor(Duration.ofMillis(50));
 
@@ -84,7 +85,8 @@ class FormerLeaderCallsTest extends ShardFixture {
 
   @Test
   void waitsForTheGatewayOfAnEarlierTermWhenItsSuccessorFails() {
-    startEffect(RecordingGateway.PLAIN);
+    RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
+    assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);
     assertThat(shard.prepareHandover(() -> {})).isTrue();
     runFor(Duration.ofMillis(50));
     takeOver();

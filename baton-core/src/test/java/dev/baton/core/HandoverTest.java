@@ -42,6 +42,18 @@ class HandoverTest extends ShardFixture {
   }
 
   @Test
+  void successorReplacesAnUnusedPermitWithoutAReportOfTheFormerLeader() {
+    startEffect(RecordingGateway.PLAIN);
+    startHandover();
+    runFor(Duration.ofMillis(50));
+
+    electLeader();
+    runFor(Duration.ofMillis(20));
+
+    assertThat(gateway.calls).hasSize(2);
+  }
+
+  @Test
   void reportsPermitsAsUnsentInsteadOfAwaitingASlowCommit() {
     startTask(TASK_ID);
     submitUpdate(buildUpdate(TASK_ID, 0, buildEffect(RecordingGateway.PLAIN)));

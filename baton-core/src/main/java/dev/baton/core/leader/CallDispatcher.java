@@ -241,6 +241,10 @@ final class CallDispatcher {
         .addCommand(Command.newBuilder().setReportAttempt(report).build(), result -> {});
   }
 
+  void endUnsentAttempts() {
+    issuedPermits.keySet().forEach(this::endUnsentAttempt);
+  }
+
   /**
    * At the end of the term, tells the next leader of the calls that still wait in the gateway. A
    * crash before the gateway's own reports would otherwise make them unknown.

@@ -20,8 +20,10 @@ import dev.baton.protocol.TaskType;
 import dev.baton.protocol.TransferGroups;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -36,6 +38,7 @@ final class GroupAssigner {
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
+  private final TaskPrefetcher prefetcher;
   private final TransferPlanner planner;
   private final RetainedOwners retainedOwners;
   private WorkerDirectory workers;
@@ -55,9 +58,11 @@ final class GroupAssigner {
       LeaderContext context,
       OwnerNotifier owners,
       CallDispatcher dispatcher,
+      TaskPrefetcher prefetcher,
       WorkerDirectory workers,
       Election election) {
     this.dispatcher = dispatcher;
+    this.prefetcher = prefetcher;
     this.context = context;
     this.owners = owners;
     this.workers = workers;
@@ -200,7 +205,11 @@ final class GroupAssigner {
   private void proposeTransferCommand(List<Transfer> transfers, boolean isSpeculative) {
     List<Transfer> deferredTransfers = new ArrayList<>();
     TransferGroups.Builder command = TransferGroups.newBuilder();
+    Set<OwnershipGroup> plannedGroups = new HashSet<>();
     for (Transfer transfer : transfers) {
+      if (transfer.isPlanned()) {
+        plannedGroups.add(transfer.group());
+      }
       owners.revokeGroup(transfer.group());
       command.addTransfers(transfer.buildMessage());
     }
@@ -214,6 +223,9 @@ final class GroupAssigner {
                     transfer ->
                         owners.assignGroup(
                             transfer.group(), transfer.group().getEpoch(), transfer.owner()));
+            if (!plannedGroups.isEmpty()) {
+              prefetcher.announceGroups(plannedGroups);
+            }
           }
         });
     long epoch = context.state().getRecord().getLastEpoch();

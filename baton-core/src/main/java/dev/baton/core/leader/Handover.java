@@ -47,6 +47,8 @@ final class Handover {
         || (phase == Phase.SENDING_CALLS && (isLate || !dispatcher.hasUnusedPermit()))) {
       phase = Phase.PROPOSING_RELEASE;
       context.lease().release();
+      // A slow server's own reports would reach the successor long after its election.
+      dispatcher.endUnsentAttempts();
       context
           .proposals()
           .addCommand(

@@ -94,14 +94,14 @@ public final class ShardLeader implements ApplyObserver {
     context.proposals().raiseEntryFormat(state.getRecord().getFormatVersion());
     owners = new OwnerNotifier(state, replica.settings().shard(), term);
     dispatcher = new CallDispatcher(context, owners, replica.outbox());
-    assigner = new GroupAssigner(context, owners, dispatcher, workers, election);
+    prefetcher = new TaskPrefetcher(context, owners);
+    assigner = new GroupAssigner(context, owners, dispatcher, prefetcher, workers, election);
     reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
     loads = new LoadTracker(context, replica.suspects());
     updates = new UpdateProposer(context, owners, dispatcher, reconciliation, loads);
     loads.setWorkers(workers);
     admission = new CommandAdmission(context, replica.admission(), reconciliation);
     timers = new TimerScheduler(context, owners, dispatcher);
-    prefetcher = new TaskPrefetcher(context, owners);
     resumer = new SuspensionResumer(context, owners);
     inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
     inFlightCalls = new InFlightValidator(context, dispatcher, inheritedPermits);

@@ -4,7 +4,10 @@ import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 
 import dev.baton.core.admission.WorkClass;
 import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.OwnershipGroup;
 import dev.baton.core.state.TimerQueue;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Tells owners which sleeps are about to end. An owner that has evicted such a task, or has never
@@ -27,6 +30,29 @@ final class TaskPrefetcher {
     this.owners = owners;
   }
 
+  /**
+   * Announces the tasks of {@code groups} that will soon need their new owner: those with an open
+   * call, and those whose sleep was announced to the former owner.
+   */
+  void announceGroups(Set<OwnershipGroup> groups) {
+    Stream.concat(
+            context.state().getSteps().getCalls().stream()
+                .filter(OpenStep::hasOpenPermit)
+                .map(OpenStep::getTask),
+            context.state().getTimers().listDueTimers(scannedUntilMillis).stream()
+                .filter(TaskPrefetcher::isSleep)
+                .map(TimerQueue.Timer::getTask))
+        .filter(task -> groups.contains(task.getGroup()))
+        .distinct()
+        .limit(MAX_TIMERS_PER_SCAN)
+        .forEach(owners::announceTimer);
+  }
+
+  private static boolean isSleep(TimerQueue.Timer timer) {
+    OpenStep step = timer.getTask().findOpenStep(timer.getStepIndex());
+    return step != null && step.getRecord().getKind() == STEP_KIND_SLEEP;
+  }
+
   void announceTimers(long nowMillis) {
     long endMillis = nowMillis + LEAD_MILLIS;
     if (endMillis < scannedUntilMillis + SCAN_INTERVAL_MILLIS) {
@@ -40,8 +66,7 @@ final class TaskPrefetcher {
       if (timer.getDueAtMillis() <= startMillis || remainingCount-- == 0) {
         return;
       }
-      OpenStep step = timer.getTask().findOpenStep(timer.getStepIndex());
-      if (step != null && step.getRecord().getKind() == STEP_KIND_SLEEP) {
+      if (isSleep(timer)) {
         owners.announceTimer(timer.getTask());
       }
     }

@@ -65,7 +65,7 @@ final class TransferPlanner {
     nextRebalanceNanos = nowNanos;
   }
 
-  record Transfer(OwnershipGroup group, @Nullable WorkerSession owner) {
+  record Transfer(OwnershipGroup group, @Nullable WorkerSession owner, boolean isPlanned) {
     GroupTransfer buildMessage() {
       GroupTransfer.Builder message =
           GroupTransfer.newBuilder()
@@ -279,7 +279,7 @@ final class TransferPlanner {
 
     private void addTransfer(OwnershipGroup group, @Nullable WorkerSession target) {
       remainingGroups.remove(group);
-      transfers.add(new Transfer(group, target));
+      transfers.add(new Transfer(group, target, owners.findOwner(group) != null && (owners.findOwner(group).isDraining() || workers.getSessions().contains(owners.findOwner(group)))));
       loads.remove(owners.findOwner(group));
       if (target != null) {
         loads.add(target);

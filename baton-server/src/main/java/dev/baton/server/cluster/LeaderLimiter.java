@@ -31,6 +31,12 @@ final class LeaderLimiter {
   /** Exceeds the time for which one pause of the process raises the mean delays. */
   private static final long RECURRING_NANOS = MILLISECONDS.toNanos(1_400);
 
+  /** A later update follows a pause of the process. */
+  private static final long MAX_UPDATE_INTERVAL_NANOS = NodeMonitor.TICK_INTERVAL.toNanos() * 3 / 2;
+
+  /** This many pauses during one delay show that it recurs, before {@link #RECURRING_NANOS}. */
+  private static final int RECURRING_PAUSE_COUNT = 3;
+
   private static final int MAX_PROMPT_EXCESS_MILLIS = 100;
   private static final long FIRST_RISE_DELAY_NANOS = SECONDS.toNanos(2);
   private static final long RISE_INTERVAL_NANOS = MILLISECONDS.toNanos(600);
@@ -58,6 +64,7 @@ final class LeaderLimiter {
   private boolean isSoft;
   private boolean areLinksSlow;
   private int lastLeaderCount;
+  private int pauseCount;
   private double evidenceNanos;
   private long updatedAtNanos;
   private long threadDelayNanos;
@@ -127,11 +134,15 @@ final class LeaderLimiter {
     }
     Bottleneck latest = found == null && !isSoft ? bottleneck : found;
     areLinksSlow = latest != null && latest.kind() == Bottleneck.Kind.LINKS;
-    threadDelayNanos =
-        found != null && found.kind() == Bottleneck.Kind.THREADS
-            ? threadDelayNanos + elapsedNanos
-            : 0;
-    boolean isRecurring = threadDelayNanos >= RECURRING_NANOS;
+    if (found != null && found.kind() == Bottleneck.Kind.THREADS) {
+      threadDelayNanos += elapsedNanos;
+      pauseCount += elapsedNanos > MAX_UPDATE_INTERVAL_NANOS ? 1 : 0;
+    } else {
+      threadDelayNanos = 0;
+      pauseCount = 0;
+    }
+    boolean isRecurring =
+        threadDelayNanos >= RECURRING_NANOS || pauseCount >= RECURRING_PAUSE_COUNT;
     double weight = found == null ? -EVIDENCE_DECAY_RATE : found.weight();
     evidenceNanos = Math.clamp(evidenceNanos + weight * elapsedNanos, 0, (double) EVIDENCE_NANOS);
     if (found != null
