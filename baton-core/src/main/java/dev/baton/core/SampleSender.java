@@ -29,6 +29,8 @@ final class SampleSender {
   /** Shared by all of the shard's workers, so the server's cost does not grow with their count. */
   static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
+  private static final long FIRST_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
+
   static final long REPLAY_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long MAX_WARM_UP_NANOS = SECONDS.toNanos(10);
 
@@ -111,7 +113,9 @@ final class SampleSender {
       return;
     }
     warmUps.add(warmUp);
-    if (warmUp.openSample == null) {
+    if (warmUp.openSample == null
+        && (warmUp.sampleCount == 0
+            || nowNanos - warmUp.sentAtNanos >= FIRST_INTERVAL_NANOS / warmUp.sampleCount)) {
       warmUp.sampleCount++;
       warmUp.sentAtNanos = nowNanos;
       warmUp.openSample = selectSample(tasks, warmUp.session.getHello());

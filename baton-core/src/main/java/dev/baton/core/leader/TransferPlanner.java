@@ -52,6 +52,7 @@ final class TransferPlanner {
    */
   private final Map<GroupId, String> formerOwnerNames = new HashMap<>();
 
+  private List<WorkerSession> sessions = List.of();
   private long nextDrainNanos;
   private long nextReturnNanos;
   private long nextRebalanceNanos;
@@ -88,6 +89,13 @@ final class TransferPlanner {
       boolean hasSpareCapacity,
       long nowNanos) {
     delays.sampleDelays(workers.getSessions(), nowNanos);
+    if (!workers.getSessions().containsAll(sessions)) {
+      nextDrainNanos = nowNanos + DRAIN_INTERVAL.toNanos() / 2 * (shard / 3 % 8);
+    }
+    if (!sessions.containsAll(workers.getSessions())) {
+      nextRebalanceNanos = nowNanos + REBALANCE_INTERVAL.toNanos() * (12 + shard / 3 % 8) / 8;
+    }
+    sessions = workers.getSessions();
     List<Transfer> transfers = new ArrayList<>();
     List<TypePlan> plans =
         groupsOfEachType.stream().map(groups -> new TypePlan(groups, workers, transfers)).toList();
