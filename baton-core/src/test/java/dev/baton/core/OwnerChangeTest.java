@@ -145,6 +145,27 @@ class OwnerChangeTest extends ShardFixture {
   }
 
   @Test
+  void returnsNoGroupToAWorkerThatKeepsPausing() {
+    startTasks(200);
+    shard.setWorkers(List.of(worker, secondWorker));
+    runFor(Duration.ofSeconds(10));
+    shard.setWorkers(List.of(secondWorker));
+    settle();
+
+    var pausingWorker = new RecordingWorker("worker", "a", 1);
+    shard.setWorkers(List.of(secondWorker, pausingWorker));
+    for (int millis = 0; millis < 10_000; millis += 100) {
+      pausingWorker.pingDelayMillis = millis % 800;
+      runFor(Duration.ofMillis(100));
+    }
+    assertThat(listTasksOf("worker")).isEmpty();
+
+    pausingWorker.pingDelayMillis = 0;
+    runFor(Duration.ofSeconds(3));
+    assertThat(listTasksOf("worker")).isNotEmpty();
+  }
+
+  @Test
   void givesAWorkerItsFormerGroupsAfterAPauseAndInANewTerm() {
     startTasks(200);
     shard.setWorkers(List.of(worker, secondWorker));

@@ -23,6 +23,7 @@ final class RecordingWorker implements WorkerSession {
   final List<TaskNotification> notifications = new ArrayList<>();
   final List<TaskHistory> histories = new ArrayList<>();
   long queueingDelayMillis;
+  long pingDelayMillis;
   boolean draining;
   boolean failsToSend;
   long availableLoadBytes = Long.MAX_VALUE;
@@ -61,6 +62,11 @@ final class RecordingWorker implements WorkerSession {
   @Override
   public long getQueueingDelayMillis() {
     return queueingDelayMillis;
+  }
+
+  @Override
+  public long getPingDelayMillis() {
+    return pingDelayMillis;
   }
 
   @Override

@@ -39,6 +39,9 @@ final class TransferPlanner {
   /** A former owner has compiled code, and the tasks that have not changed yet. */
   private static final Duration RETURN_INTERVAL = Duration.ofMillis(250);
 
+  /** A worker that has lost its session in a pause may pause again. */
+  private static final Duration RETURN_DELAY = Duration.ofSeconds(1);
+
   /** A worker with a longer delay gets a retained group only if its owner's is longer still. */
   static final long MAX_TARGET_DELAY_MILLIS = 50;
 
@@ -243,7 +246,7 @@ final class TransferPlanner {
       WorkerSession target = findFormerOwner(group);
       return target != null
               && improvesBalance(getOwner(group), target)
-              && delays.hasKeptUp(target, Duration.ZERO)
+              && delays.hasKeptUp(target, RETURN_DELAY)
           ? target
           : null;
     }

@@ -13,6 +13,9 @@ import java.util.Map;
 final class WorkerDelays {
   static final long MAX_DELAY_MILLIS = 30;
 
+  /** A paused worker reports nothing. This exceeds a round trip between regions. */
+  private static final long MAX_PING_DELAY_MILLIS = 400;
+
   private record Period(boolean isDelayed, long startNanos) {}
 
   private Map<WorkerSession, Period> periods = Map.of();
@@ -21,7 +24,9 @@ final class WorkerDelays {
   void sampleDelays(List<WorkerSession> sessions, long nowNanos) {
     Map<WorkerSession, Period> currentPeriods = new HashMap<>();
     for (WorkerSession session : sessions) {
-      boolean isDelayed = session.getQueueingDelayMillis() > MAX_DELAY_MILLIS;
+      boolean isDelayed =
+          session.getQueueingDelayMillis() > MAX_DELAY_MILLIS
+              || session.getPingDelayMillis() > MAX_PING_DELAY_MILLIS;
       Period period = periods.get(session);
       currentPeriods.put(
           session,
