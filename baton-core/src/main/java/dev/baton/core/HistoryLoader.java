@@ -143,6 +143,7 @@ final class HistoryLoader {
     private void readAndSend(HistoryReader reader, Runnable releaseMemory) {
       try {
         history.addAllEvents(reader.readSerializedEvents(0, reader.getEventCount()));
+        dev.baton.protocol.StageTrace.record("H", history.getExecution().getTaskId());
         sendHistory(session, history);
       } catch (RuntimeException e) {
         // An empty history would tell the worker that it does not own the task.

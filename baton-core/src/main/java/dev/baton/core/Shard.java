@@ -338,6 +338,7 @@ public final class Shard {
     } else if (leader == null) {
       replica.environment().metrics().recordFencedUpdate();
     } else {
+      dev.baton.protocol.StageTrace.record("U", update.getExecution().getTaskId());
       leader.submitUpdate(session, update);
     }
   }
@@ -347,6 +348,7 @@ public final class Shard {
       samples.answerLoad(loaded.state(), session, execution);
       return;
     }
+    dev.baton.protocol.StageTrace.record("L", execution.getTaskId());
     TaskHistory.Builder history = TaskHistory.newBuilder().setExecution(execution);
     LoadDecision decision =
         leader == null ? null : leader.recordLoad(session, execution, isIsolated);

@@ -323,6 +323,7 @@ final class CallDispatcher {
     long deadlineNanos =
         context.getNanos() + MILLISECONDS.toNanos(computeLifetimeMillis(step, proposed.policy()));
     OneUsePermit permit = new OneUsePermit(context, proposed, deadlineNanos);
+    dev.baton.protocol.StageTrace.record("P", step.getTask().getId());
     issuedPermits.put(step, permit);
     boolean isProviderBeingPaused =
         !providersBeingPaused.isEmpty() && providersBeingPaused.contains(request.getProvider());

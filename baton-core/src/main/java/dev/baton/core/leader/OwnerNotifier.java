@@ -196,6 +196,7 @@ final class OwnerNotifier {
   private void sendNotification(Task task, TaskNotification.Builder notification) {
     WorkerSession owner = findOwner(task.getGroup());
     if (owner != null) {
+      if (task.getUpdateStamp() != Messages.computeUpdateStamp(buildExecutionId(task))) dev.baton.protocol.StageTrace.record(notification.hasPrefetch() ? "F" : notification.hasWake() ? "W" : "N", task.getId()); else if (!notification.hasConfirmedStepIndex() && !notification.hasPrefetch()) dev.baton.protocol.StageTrace.record("N", task.getId());
       ExecutionId execution = buildExecutionId(task);
       notification.setExecution(execution).setHistoryBytes(task.getProgress().getHistoryBytes());
       if (task.getUpdateStamp() != Messages.computeUpdateStamp(execution) && ordersByTerm(owner)) {

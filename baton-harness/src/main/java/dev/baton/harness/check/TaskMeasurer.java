@@ -1,5 +1,6 @@
 package dev.baton.harness.check;
 
+import dev.baton.harness.workload.TaskPlan;
 import static dev.baton.harness.check.Times.BEFORE_RUN;
 import static dev.baton.harness.check.Times.NEVER;
 import static dev.baton.harness.check.Times.hasHappened;
@@ -66,6 +67,7 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
                   ? Event.UNKNOWN_REGION
                   : call.arrivals.getFirst().regionIndex(),
               OverdueCall.Trigger.findTrigger(task.plan, call.stepIndex));
+      if (sentNanos - call.readyNanos > 250_000_000) dev.baton.protocol.StageTrace.record("C " + call.readyNanos / 100_000 + " " + sentNanos / 100_000 + " " + origin.regionIndex() + origin.trigger(), TaskPlan.formatTaskId(task.planned.taskIndex()));
       measurements.addTakeoverCallDelay(origin, call.readyNanos, sentNanos);
       if (sentNanos - call.readyNanos > OVERDUE_AFTER_NANOS) {
         // A task with several overdue parallel calls counts once.

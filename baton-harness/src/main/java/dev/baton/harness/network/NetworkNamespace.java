@@ -44,6 +44,7 @@ final class NetworkNamespace {
     enableInterface(createRequest("lo"));
     raiseBufferLimit("tcp_rmem");
     raiseBufferLimit("tcp_wmem");
+ if (System.getenv("TRACE_CC") != null) try { Files.writeString(Path.of("/proc/sys/net/ipv4/tcp_congestion_control"), System.getenv("TRACE_CC")); } catch (IOException e) { throw new IllegalStateException(e); }
     for (int peer = 0; peer < addresses.size(); peer++) {
       if (peer != index) {
         tunnelDescriptorsByPeer.put(

@@ -47,6 +47,7 @@ public final class EnvelopeSender {
     var responses = new ArrayList<Message>();
     var messagesByShard = new LinkedHashMap<Integer, List<Message>>();
     for (Message message : envelope.messages()) {
+if (message.body() instanceof Message.Append traced) for (Entry e : traced.entries()) dev.baton.protocol.StageTrace.entry("s" + envelope.recipientName().charAt(0), message.shard(), e.index(), System.nanoTime());
       switch (message.body()) {
         // A probe that overtook the entries before it would make the leader send them again.
         case Message.Append _,

@@ -190,6 +190,7 @@ public final class RaftLoop implements Executor, Closeable {
     // To Raft, an envelope over the limit is lost.
     if (queuedBytes.get() < MAX_QUEUED_BYTES) {
       Envelope envelope = EnvelopeCodec.decodeEnvelope(senderName, nodeName, bytes);
+for (var message : envelope.messages()) if (message.body() instanceof dev.baton.raft.Message.Append traced) for (var e : traced.entries()) dev.baton.protocol.StageTrace.entry("v" + nodeName.charAt(0), message.shard(), e.index(), System.nanoTime());
       int sizeBytes = bytes.size();
       queuedBytes.addAndGet(sizeBytes);
       boolean isHeartbeat = envelope.messages().isEmpty() && envelope.claims() == null;

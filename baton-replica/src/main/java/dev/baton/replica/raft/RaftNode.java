@@ -356,6 +356,7 @@ public final class RaftNode {
         if (mayChangeConfiguration(committed)) {
           updateStatus(replica);
         }
+if (isLeading) for (long i = committed.firstIndex(); i <= committed.lastIndex(); i++) dev.baton.protocol.StageTrace.entry("c", getShard(), i, System.nanoTime());
         applier.addEntries(committed);
         startLeadershipIfReady(replica);
       }

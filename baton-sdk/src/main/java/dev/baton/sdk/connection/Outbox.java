@@ -1,18 +1,16 @@
 package dev.baton.sdk.connection;
 
-import static dev.baton.protocol.WorkerFrame.MESSAGES_FIELD_NUMBER;
-
-import com.google.protobuf.CodedOutputStream;
 import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,52 +19,50 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The updates that one frame from the server causes form a batch, which leaves with one system
  * call. Batches so grow with the load, and no message waits for a timer.
+ *
+ * <p>It takes no lock. Virtual threads that wait for one are woken one at a time, and each passes
+ * the scheduler's whole queue first. See journal/lock-convoys.md.
  */
 final class Outbox {
   /** A pong waits for at most one frame, so only a single message makes a larger one. */
   static final int FRAME_BYTES = WebSocketWriter.MAX_FRAGMENT_BYTES;
 
-  private static final ByteBuffer NO_FRAME = ByteBuffer.allocate(0);
-
   private final Semaphore wakeups = new Semaphore(0);
-  private final Deque<ByteBuffer> frames = new ArrayDeque<>();
-  private @Nullable WorkerMessage pong;
-  private ByteBuffer takenFrame = NO_FRAME;
-  private @Nullable ByteBuffer spareBuffer;
-  private int openBatchCount;
+  private final Queue<byte[]> messages = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicInteger openBatchCount = new AtomicInteger();
+  private final AtomicReference<byte @Nullable []> pong = new AtomicReference<>();
+  private final ByteBuffer frame = ByteBuffer.allocate(FRAME_BYTES);
 
   void addMessage(WorkerMessage message) {
-    int byteCount = CodedOutputStream.computeMessageSize(MESSAGES_FIELD_NUMBER, message);
-    synchronized (this) {
-      if (frames.isEmpty() || frames.getLast().remaining() < byteCount) {
-        frames.add(allocateBuffer(byteCount));
-        if (openBatchCount == 0 || frames.size() > 1) {
-          wakeWriter();
-        }
-      }
-      // Encoded by the caller, whose processor has the message in its cache.
-      appendMessage(frames.getLast(), message, byteCount);
+    // Encoded by the caller, whose processor has the message in its cache.
+    if (message.hasUpdate()) dev.baton.protocol.StageTrace.record("u", message.getUpdate().getExecution().getTaskId()); else if (message.hasLoad()) dev.baton.protocol.StageTrace.record("q", message.getLoad().getTaskId());
+    byte[] bytes = encodeMessage(message);
+    messages.add(bytes);
+    if (queuedBytes.addAndGet(bytes.length) >= FRAME_BYTES || openBatchCount.get() == 0) {
+      wakeWriter();
     }
   }
 
   /** Holds further messages until the next call of this method or of {@link #finishBatch}. */
-  synchronized void startBatch() {
-    openBatchCount++;
-    flushFrames();
+  void startBatch() {
+    openBatchCount.incrementAndGet();
+    flushMessages();
   }
 
-  synchronized void finishBatch() {
-    openBatchCount--;
-    flushFrames();
+  void finishBatch() {
+    openBatchCount.decrementAndGet();
+    flushMessages();
   }
 
   /** Replaces any unsent pong. It precedes the queued messages. */
-  synchronized void setPong(long ping, Duration queueingDelay) {
-    pong =
-        WorkerMessage.newBuilder()
-            .setPong(ping)
-            .setQueueingDelayMillis(queueingDelay.toMillis())
-            .build();
+  void setPong(long ping, Duration queueingDelay) {
+    pong.set(
+        encodeMessage(
+            WorkerMessage.newBuilder()
+                .setPong(ping)
+                .setQueueingDelayMillis(queueingDelay.toMillis())
+                .build()));
     wakeWriter();
   }
 
@@ -76,51 +72,41 @@ final class Outbox {
 
   /**
    * Returns the next frame, which is valid until the next call. It may be empty after {@code
-   * timeout} or {@link #wakeWriter}.
+   * timeout} or {@link #wakeWriter}. Must always be called by the same thread.
    */
   ByteBuffer takeFrame(Duration timeout) throws InterruptedException {
     var unused = wakeups.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    synchronized (this) {
-      wakeups.drainPermits();
-      if (takenFrame.capacity() == FRAME_BYTES) {
-        spareBuffer = takenFrame.clear();
-      }
-      if (pong != null) {
-        takenFrame =
-            ByteBuffer.wrap(WorkerFrame.newBuilder().addMessages(pong).build().toByteArray());
-        pong = null;
-      } else {
-        takenFrame = frames.isEmpty() ? NO_FRAME : frames.remove().flip();
-      }
-      flushFrames();
-      return takenFrame;
-    }
+    wakeups.drainPermits();
+    byte[] pongBytes = pong.getAndSet(null);
+    ByteBuffer takenFrame = pongBytes != null ? ByteBuffer.wrap(pongBytes) : removeMessages();
+    flushMessages();
+    return takenFrame;
   }
 
-  private void flushFrames() {
-    if (!frames.isEmpty()) {
+  private ByteBuffer removeMessages() {
+    byte[] next = messages.peek();
+    ByteBuffer removed;
+    if (next != null && next.length > FRAME_BYTES) {
+      removed = ByteBuffer.wrap(messages.remove());
+    } else {
+      frame.clear();
+      for (; next != null && next.length <= frame.remaining(); next = messages.peek()) {
+        frame.put(messages.remove());
+      }
+      removed = frame.flip();
+    }
+    queuedBytes.addAndGet(-removed.remaining());
+    return removed;
+  }
+
+  private void flushMessages() {
+    if (!messages.isEmpty()) {
       wakeWriter();
     }
   }
 
-  private ByteBuffer allocateBuffer(int messageBytes) {
-    ByteBuffer spare = spareBuffer;
-    if (spare == null || messageBytes > FRAME_BYTES) {
-      return ByteBuffer.allocate(Math.max(FRAME_BYTES, messageBytes));
-    }
-    spareBuffer = null;
-    return spare;
-  }
-
-  /** A frame's encoding is that of its repeated field, so a message can be appended to it. */
-  private static void appendMessage(ByteBuffer frame, WorkerMessage message, int byteCount) {
-    try {
-      CodedOutputStream.newInstance(
-              frame.array(), frame.arrayOffset() + frame.position(), byteCount)
-          .writeMessage(MESSAGES_FIELD_NUMBER, message);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    frame.position(frame.position() + byteCount);
+  /** Concatenated frames are one frame with all their messages. */
+  private static byte[] encodeMessage(WorkerMessage message) {
+    return WorkerFrame.newBuilder().addMessages(message).build().toByteArray();
   }
 }

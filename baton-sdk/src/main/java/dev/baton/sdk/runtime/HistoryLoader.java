@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,10 @@ final class HistoryLoader {
   private final Queue<Execution> waitingExecutions = new ArrayDeque<>();
   private final SequencedSet<Execution> prefetchedExecutions = new LinkedHashSet<>();
   private final Map<ExecutionId, Execution> requestedExecutions = new HashMap<>();
+
+  /** The part of {@code activeBytes} whose loads have finished. */
+  private final AtomicLong finishedBytes = new AtomicLong();
+
   private long activeBytes;
 
   HistoryLoader(Consumer<WorkerMessage> sender) {
@@ -66,8 +71,21 @@ final class HistoryLoader {
         : nowNanos - waitingExecutions.element().getIdleSinceNanos();
   }
 
-  synchronized void finishLoad(Execution execution) {
-    activeBytes -= getLoadBytes(execution);
+  /**
+   * At most one caller waits for the monitor, and releases the bytes of the others too. Virtual
+   * threads would form a convoy there. See journal/lock-convoys.md.
+   */
+  void finishLoad(Execution execution) {
+    long byteCount = getLoadBytes(execution);
+    if (finishedBytes.getAndAdd(byteCount) == 0) {
+      for (; byteCount > 0; byteCount = finishedBytes.addAndGet(-byteCount)) {
+        releaseBytes(byteCount);
+      }
+    }
+  }
+
+  private synchronized void releaseBytes(long byteCount) {
+    activeBytes -= byteCount;
     sendRequests();
   }
 

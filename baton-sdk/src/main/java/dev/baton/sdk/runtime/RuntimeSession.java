@@ -129,6 +129,7 @@ public final class RuntimeSession implements AutoCloseable {
       return;
     }
     boolean isNew = execution.isNew();
+    if (!notification.hasConfirmedStepIndex() && !notification.hasPrefetch()) dev.baton.protocol.StageTrace.record("n", notification.getExecution().getTaskId());
     if (isNew && notification.hasStarted() && queuedStartBytes.get() < MAX_QUEUED_START_BYTES) {
       startExecution(execution, notification.getStarted(), notification.getStartedAtMillis());
     } else if (!execution.applyNotification(notification)) {
@@ -181,6 +182,7 @@ public final class RuntimeSession implements AutoCloseable {
     if (execution == null) {
       return;
     }
+    dev.baton.protocol.StageTrace.record("h", message.getExecution().getTaskId());
     int workerLossCount = message.getWorkerLossCount();
     if (message.getEventsCount() > 0) {
       execution.start(
@@ -200,6 +202,7 @@ public final class RuntimeSession implements AutoCloseable {
   /** Runs on the execution's thread, because all messages of the session share one thread. */
   private @Nullable RecordedHistory parseHistory(Execution execution, TaskHistory message) {
     loader.finishLoad(execution);
+    dev.baton.protocol.StageTrace.record("r", message.getExecution().getTaskId());
     execution.setHistoryId(message.getHistoryId());
     metrics.replayCount.increment();
     metrics.loadNanos.add(System.nanoTime() - execution.getIdleSinceNanos());

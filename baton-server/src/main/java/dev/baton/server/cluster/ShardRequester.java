@@ -69,6 +69,8 @@ final class ShardRequester {
     List<Integer> shards = new ArrayList<>();
     Multiset<String> takenCounts = HashMultiset.create();
     int stepSize = LeaderLimiter.computeStepSize(self);
+    // Each step that delays no call doubles the shards of a returning server.
+    int preferredStepSize = System.getenv("TRACE_SINGLE_STEPS") != null ? stepSize : Math.max(stepSize, self.getLeaderCount());
     boolean hasRefusedCandidate = false;
     for (Candidate candidate : candidates) {
       ServerState leader = candidate.leader();
@@ -80,7 +82,7 @@ final class ShardRequester {
                   || cluster.listLeaderCandidates(candidate.shard()).stream()
                       .map(histories)
                       .noneMatch(replica -> replica.hasChangedSince(nowNanos - STABLE_NANOS)));
-      if (shards.size() < stepSize
+      if (shards.size() < (candidate.isPreferred() ? preferredStepSize : stepSize)
           && isDue
           && self.acceptsLeaderCount(ownCount + 1)
           && improvesBalance(cluster, candidate.shard(), leader, leaderCount, self, ownCount)) {

@@ -48,7 +48,7 @@ public final class ShardHost {
 
   private static final Logger logger = LoggerFactory.getLogger(ShardHost.class);
 
-  private final int index;
+  private final int index; private final long[] proposalNanos = new long[1024];
   private final Shard shard;
   private final ShardThread thread;
   private final String nodeName;
@@ -310,6 +310,7 @@ public final class ShardHost {
     public void onEntryCommitted(long entryIndex, long term, EntryView entry) {
       if (term == leaderTerm) {
         commits.recordReply(entry.getOtherFields().getSequence(), System.nanoTime());
+dev.baton.protocol.StageTrace.entry("p", index, entryIndex, proposalNanos[(int) (entry.getOtherFields().getSequence() & 1023)]);dev.baton.protocol.StageTrace.entry("a", index, entryIndex, System.nanoTime());
       }
       shard.applyEntry(entryIndex, term, entry);
       eventCount.incrementAndGet();
@@ -326,6 +327,7 @@ public final class ShardHost {
       ReplicatedLog log =
           (entryTerm, entry) -> {
             commits.recordRequest(entry.getSequence(), System.nanoTime());
+proposalNanos[(int) (entry.getSequence() & 1023)] = System.nanoTime();
             replica.propose(entryTerm, entry);
           };
       commits = new DelayMeter();

@@ -30,7 +30,7 @@ final class ShardThread implements Executor, AutoCloseable {
   private final Thread thread;
   private volatile long nextTickNanos = System.nanoTime();
   private volatile boolean closed;
-  private boolean isTickQueued;
+  private boolean isTickQueued; static final boolean URGENT = System.getenv("TRACE_URGENT") != null;
 
   ShardThread(ThreadFactory threadFactory) {
     thread = threadFactory.newThread(this::runUntilClosed);
@@ -97,7 +97,7 @@ final class ShardThread implements Executor, AutoCloseable {
     for (int taskCount = 0; ; taskCount++) {
       if (!isTickQueued && System.nanoTime() - nextTickNanos >= 0) {
         isTickQueued = true;
-        tasks.add(this::runTick);
+        (URGENT ? urgentTasks : tasks).add(this::runTick);
       }
       Runnable task = urgentTasks.isEmpty() ? tasks.poll() : urgentTasks.poll();
       if (task == null || closed) {
@@ -116,5 +116,6 @@ final class ShardThread implements Executor, AutoCloseable {
     nextTickNanos = BatchInterval.getNextTickNanos(nowNanos);
     isTickQueued = false;
     tickListeners.forEach(Runnable::run);
+    if (URGENT) nextTickNanos = BatchInterval.getNextTickNanos(System.nanoTime());
   }
 }

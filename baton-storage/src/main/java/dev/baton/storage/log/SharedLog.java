@@ -394,8 +394,9 @@ public final class SharedLog implements Closeable {
       writeMeter.recordReply(startNanos, System.nanoTime());
     }
     Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
+    if (duration.toMillis() > 60) dev.baton.protocol.StageTrace.note("ls:" + (records.stream().mapToLong(LogRecord::getSizeBytes).sum() >> 20) + ":" + duration.toMillis());
     lastWriteSlow = duration.compareTo(SLOW_WRITE_THRESHOLD) > 0;
-    if (lastWriteSlow) {
+    if (duration.toMillis() > 200) {
       logger.warn(
           "The disk took duration_ms={} for one write and sync of the log", duration.toMillis());
     }

@@ -128,13 +128,14 @@ final class HistoryAppender implements Closeable {
       throw new IOException("An earlier sync of the history files has failed");
     }
     hasFailedSync = true;
+    long tracedBytes = unsyncedBytes.get(), tracedStart = System.nanoTime();
     FileChannel newestChannel;
     // A file that is sealed meanwhile is synced at least once.
     synchronized (sealedChannels) {
       newestChannel = unsyncedBytes.getAndSet(0) > 0 ? channel : null;
     }
     if (newestChannel != null) {
-      disk.syncFile(newestChannel);
+      synchronized (System.getenv("TRACE_BOUND") != null ? HistoryAppender.class : this) { disk.syncFile(newestChannel); }
     }
     for (FileChannel sealedChannel; (sealedChannel = sealedChannels.peek()) != null; ) {
       disk.syncFile(sealedChannel);
@@ -143,6 +144,7 @@ final class HistoryAppender implements Closeable {
     if (hasUnsyncedFileName.getAndSet(false)) {
       disk.syncDirectory(directory);
     }
+    if (System.nanoTime() - tracedStart > 100_000_000 || tracedBytes > 32 << 20) dev.baton.protocol.StageTrace.note("hs:" + (tracedBytes >> 20) + ":" + (System.nanoTime() - tracedStart) / 1_000_000);
     hasFailedSync = false;
   }
 

@@ -282,6 +282,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                   history.appendRuns(runs);
                   migration.deleteReplacedEvents(batch, runs);
                 }));
+    if (System.getenv("TRACE_BOUND") != null && history.getAppender().getUnsyncedBytes() >= 7 << 20) runOperation(() -> history.getAppender().syncFiles());
   }
 
   @Override
