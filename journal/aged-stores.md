@@ -90,3 +90,14 @@ Both runs that dropped the cache had steal time and the four beside them had non
 - Full payloads without an expiry during the run: an estimated 65 GB besides the generated stores. `peak-aged` therefore retains tasks for 15 s, and `peak-aged-histories` for an hour with 300-byte payloads.
 
 `peak-aged` had also moved its second fault from 95 to 200 s after the return, and the runs above still had that form. Both scenarios now have 95 s.
+
+## On the final code
+
+One run of `peak-aged` at 53ab22b2 passed without a stall. The virtual CPUs waited 32 s, and the machine had no run of a new cluster for comparison.
+
+| Phase | Result |
+|---|---|
+| Before a fault | 405 µs a call and a p99 of 159 ms, against 379 µs and 135 ms in the [main job](main-job.md#the-final-code-beside-release-010) on another machine |
+| Crash with the loss of the disk | Peak call delay 0.93 s |
+| Return | Peak 0.69 s. Half, 90% and all of its shards were led after 58, 75 and 75 s. |
+| Isolation of another region, 95 s after the return | Peak 1.59 s, against 2.1 and 3.1 s with stalls before the archive's compactions were paced |

@@ -87,7 +87,12 @@ It passed without a refusal. The rows for 8 cores are from the run before it on 
 
 **Two regions carried the load, but the crash stalled tasks for 8.6 s,** with a peak call delay of 4.3 s and up to 3,969 overdue tasks.
 
-**The shipped build has no such result.** Its one run of `--set cluster.cores_per_region=4` failed on a full disk: the run before it had timed out on a contended host, and had left its files.
+**The shipped build fails the whole job there,** in one run at 53ab22b2 on a quiet host, with no violation. Three regions completed 29,606 calls/s at 356 µs, with 88% of their cores.
+Two were 99% busy and completed 25,575 calls/s at 313 µs, of which the workers' collectors took 37, in pauses of up to 358 ms. The crash stalled tasks for 42 s with a peak of 18 s, the return for 37 s and the isolation for 25 s.
+83% of the starts were acknowledged within 15 s, a server grew to 7.2 GiB, and 471 final statuses stayed unread. Eight cores allow 267 µs for a call at 30,000 calls/s, which is the obstacle.
+That is much worse than the experiment, whose options and admission rules differed. Which of them matters was not measured.
+
+An earlier run of `--set cluster.cores_per_region=4` failed on a full disk: the run before it had timed out on a contended host, and had left its files.
 It had the cores 83% busy on three regions and 97% on two, with worker pauses of up to 682 ms. So the shipped build may not even carry the load on two regions of a slow host.
 
 An earlier run with half of the peak on 2 cores a region had predicted worse: 330 µs on three regions, and on two only 12,600 of 15,000 calls/s at 310 µs, with stalls until the end. It overstated the costs that do not follow the load.
